@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
@@ -206,5 +207,56 @@ func TestAProducerThatHasYetToLearnOfASplitIsNotRefusedForANamesake(t *testing.T
 		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 4)+"knows"))
 		wantOffset(t, r.beside().dial("p").produce(-1, 0, -1, keyIn(3, 4)+"another key"), -1)
 		wantOffset(t, r.dial("p").append(dated(1, produceRequest(-1, 0, -1, keyIn(1, 4)+"made since"))), -1)
+	})
+}
+
+// In a private topic, an id that is not random has no notes.
+func TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpochOfAnIDThatIsNotRandom(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, writeOnly(1), quietly)
+		wantOffset(t, r.dial("p").append(dated(10, inEpoch(0, 0, 0, "a", "b"))), 0)
+		wantOffset(t, r.dial("p").append(dated(10, inEpoch(1, 0, 0, "new"))), 2)
+	})
+}
+
+func TestFetchesCountOnAnyConnectionAndThroughAnEagerRebalance(t *testing.T) {
+	known.Bug(t)
+	fetchThroughAnEagerRebalance(t, func(_ *rig, c *classic) *wire { return c.wire })
+}
+
+func TestKafkaJSsRetryOfABackdatedRecordLearnsItsOffset(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		for range 2 {
+			wantOffset(t, r.dial("p").append(likeKafkaJS(dated(10, inEpoch(0, 0, 0, "rent 900")))), 0)
+			r.crash()
+		}
+	})
+}
+
+// Another producer's record stands for a first try that the cluster has forgotten.
+func TestARetryAfterADayThatIsDatedAnewIsStoredOnce(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, tallylog.Event{Timestamp: time.Now().Add(-25 * time.Hour), Value: []byte("pay 10")})
+		r.sendAs(appender.NewEnrolledID(7), 0, 0, 5, time.Now(), "pay 10")
+		r.wantLane("pay 10")
+	})
+}
+
+// Its commitOffsets stops the consumer at any error that is not to be retried.
+func TestKafkaJSGetsNoFatalRefusalAfterASlowHandlerOrManyRetries(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		w := newRig(t, tallytest.Config{Lanes: 2}, quietly).dial("c")
+		for try, pause := range []time.Duration{0, 6 * time.Second, 3 * time.Minute} {
+			time.Sleep(pause)
+			if err := kerr.ErrorForCode(w.commitLikeKafkaJS(int32(try % 2))); !kerr.IsRetriable(err) {
+				t.Errorf("after %v it got %v", pause, err)
+			}
+		}
 	})
 }

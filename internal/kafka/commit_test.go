@@ -97,23 +97,24 @@ func TestKIP848ConsumerIsNotToldToRetryACommitOfALaneThatItHasLost(t *testing.T)
 	})
 }
 
+func (w *wire) commitLikeKafkaJS(lane int32) int16 {
+	return ask[*kmsg.OffsetCommitResponse](w, &kmsg.OffsetCommitRequest{Version: 5, Group: group, Topics: []kmsg.OffsetCommitRequestTopic{
+		{Topic: topic, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: lane, Offset: 1}}},
+	}}).Topics[0].Partitions[0].ErrorCode
+}
+
 // It would otherwise spend 10 s on each lane's, with no heartbeat.
 func TestKafkaJSIsToldToRetryOnlyItsFirstRefusedCommit(t *testing.T) {
 	skipIfShort(t)
 	madeup.Test(t, func(t *testing.T) {
 		w := newRig(t, tallytest.Config{Lanes: 2}, quietly).dial("c")
-		commit := func(lane int32) int16 {
-			return ask[*kmsg.OffsetCommitResponse](w, &kmsg.OffsetCommitRequest{Version: 5, Group: group, Topics: []kmsg.OffsetCommitRequestTopic{
-				{Topic: topic, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: lane, Offset: 1}}},
-			}}).Topics[0].Partitions[0].ErrorCode
-		}
 		for range 2 {
-			wantCode(t, commit(0), kerr.NotCoordinator)
+			wantCode(t, w.commitLikeKafkaJS(0), kerr.NotCoordinator)
 			time.Sleep(9 * time.Second)
-			wantCode(t, commit(1), kerr.UnknownMemberID)
+			wantCode(t, w.commitLikeKafkaJS(1), kerr.UnknownMemberID)
 		}
 		time.Sleep(3 * time.Minute)
-		wantCode(t, commit(0), kerr.UnknownMemberID)
+		wantCode(t, w.commitLikeKafkaJS(0), kerr.UnknownMemberID)
 	})
 }
 
@@ -187,6 +188,10 @@ func TestConsumerThatHasGoneBackIsServedByTheFirstFetchOfANewConnection(t *testi
 }
 
 func TestFetchesCountAcrossConnectionsAndThroughAnEagerRebalance(t *testing.T) {
+	fetchThroughAnEagerRebalance(t, func(r *rig, _ *classic) *wire { return r.dial("c") })
+}
+
+func fetchThroughAnEagerRebalance(t *testing.T, last func(*rig, *classic) *wire) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 1})
 		r.fill(0, make([]tallylog.Event, 3)...)
@@ -196,7 +201,7 @@ func TestFetchesCountAcrossConnectionsAndThroughAnEagerRebalance(t *testing.T) {
 		r.dial("c").one(1) // as aiokafka does before its SyncGroup
 		c.lanes = nil
 		c.rejoin()
-		r.dial("c").one(2)
+		last(r, c).one(2)
 		if wantCode(t, c.commit(3), nil); len(r.rejected()) > 0 {
 			t.Errorf("%v are rejected", r.rejected())
 		}

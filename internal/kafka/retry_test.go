@@ -269,11 +269,11 @@ func openEpochWithoutReading(t *testing.T, between func(*rig)) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, writeOnly(1), quietly)
 		id, then := r.newProducerID(), time.UnixMilli(10)
-		wantCode(t, r.sendAs(id, 0, 0, 0, then, "a"), nil)
+		wantOffset(t, r.dial("p").append(dated(10, produceRequest(id, 0, 0, "a", "b"))), 0)
 		between(r)
 		wantCode(t, r.sendAs(id, 1, 0, 0, then, "a"), kerr.UnknownServerError)
 		wantCode(t, r.sendAs(id, 2, 0, 0, then, "new"), nil)
-		r.wantLane("a", "new")
+		r.wantLane("a", "b", "new")
 	})
 }
 

@@ -12,7 +12,7 @@ This is row K1 of the list of known faults. An independent reviewer of the journ
 
 **Cost, which is open.** A KafkaJS program that gives no timestamps has a send fail whenever its answer is lost. [Its later sends are stored](failing-for-good.md). `TestRetryThatIsDatedAnewLearnsItsOffset` and `TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills` are marked for that.
 
-**Equal timestamps.** Two payments can share a due date, so a repeat is now refused unless one of its records is dated within seven minutes of the present. `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` failed before. The cost is that a KafkaJS program which backdates its records has a send fail when its answer is lost.
+**Equal timestamps.** Two payments can share a due date, so a repeat is now refused unless one of its records is dated within seven minutes of the present. `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` failed before. The cost is that a KafkaJS program which backdates its records has a send fail when its answer is lost, for which `TestKafkaJSsRetryOfABackdatedRecordLearnsItsOffset` is marked.
 
 **An attempt that failed.** Refusing every repeat was built. KafkaJS with the manual's settings then had a send fail at each of the three kills in `TestKafkaJSSetAsDocumentedStoresKeylessRecordsOnceThroughKills`, and no setting could have spared it.
 

@@ -16,7 +16,7 @@ This is row K4 of the list of known faults. An independent reviewer of the journ
 
 **An id from before the sixth rules** is not enrolled, so under those it too may begin a partition only with records of the present. `TestAFirstBatchFromBeforeTheSixthRulesThatIsRetriedAfterADayIsStoredOnce` failed before. A producer that backdates its records, and has run since before the vote, must be replaced before it uses a new partition. Under the fifth rules no new producer would fare better, so such a batch still passes there.
 
-**What is open.** A retry that is dated in the present still passes. `TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID` is marked for [a new id](renumbered-records.md), and `TestRecordFromOverFiveBatchesBackIsNotStoredAgainInANewEpoch` for a client that leaves more than Kafka's five batches unanswered. The reviewer's design below has not been built.
+**What is open.** A retry that is dated in the present still passes, for which `TestARetryAfterADayThatIsDatedAnewIsStoredOnce` is marked. `TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID` is marked for [a new id](renumbered-records.md), and `TestRecordFromOverFiveBatchesBackIsNotStoredAgainInANewEpoch` for a client that leaves more than Kafka's five batches unanswered. The reviewer's design below has not been built.
 
 ## An argument that no fix can exist
 

@@ -12,7 +12,7 @@ An independent tester of clients (a model) showed this lead of the list of known
 
 **A bug in that fix.** KafkaJS goes through all of a fetch's batches before it heeds the first one's error. With 32 lanes it so stood still for three minutes, as a tester (a model) showed. Only the commits of the first 5 s are now retried, as `TestKafkaJSIsToldToRetryOnlyItsFirstRefusedCommit` checks.
 
-**Cost.** The first refused `commitOffsets` takes about 10 s to fail. A program with over ten retries must still catch its error, as must one whose concurrent handlers take over 5 s.
+**Cost.** The first refused `commitOffsets` takes about 10 s to fail. A program with over ten retries must still catch its error, as must one whose concurrent handlers take over 5 s. `TestKafkaJSGetsNoFatalRefusalAfterASlowHandlerOrManyRetries` is marked for both.
 
 **A second bug in it.** After a gateway's restart, a consumer was served a record before its next heartbeat. Its commit then took 10 s to fail, and it waited as long to start again. KafkaJS reads only in groups, so a connection's first fetch that is no known consumer's now gets `NOT_LEADER_FOR_PARTITION`, at which it joins again at once. `TestKafkaJSJoinsAgainAfterARestartBeforeItHandlesARecord` failed before.
 

@@ -18,7 +18,7 @@ This is row K3 of the list of known faults. An independent reviewer of the journ
 
 **A reader that came first** still covered the leap, as a tester (a model) showed on real processes. A connection now also leaps if it begins outside the last answer of each of its caller's connections, which is where a client goes on after one has broken. At first only an answer's two ends counted, and a tester (a model) showed that kafka-go goes on from its middle. `TestAConsumerGoesOnFromAmidAnAnswerThatBrokeOff` checks that. `TestAReaderOfItsCallerThatCameFirstDoesNotFillTheGapThatAConsumerLeaps` failed before, and the script passes.
 
-**A leap into a reader's last answer** still passed. A connection now takes another's place only if it was opened after that one's last fetch, and that one fetches no more. `TestAReadersLastAnswerDoesNotFillTheGapThatAConsumerOfItsCallerLeaps` and `TestAReaderThatGoesOnTailingDoesNotFillTheGapThatANewConnectionLeaps` failed before. A client that moved its fetches to an older connection would have one commit refused, but none of the tested ones does that.
+**A leap into a reader's last answer** still passed. A connection now takes another's place only if it was opened after that one's last fetch, and that one fetches no more. `TestAReadersLastAnswerDoesNotFillTheGapThatAConsumerOfItsCallerLeaps` and `TestAReaderThatGoesOnTailingDoesNotFillTheGapThatANewConnectionLeaps` failed before. A client that moved its fetches to an older connection would have one commit refused, but none of the tested ones does that. `TestFetchesCountOnAnyConnectionAndThroughAnEagerRebalance` is marked for it.
 
 **A bug in the rule about leaps.** librdkafka's `pause` drops what it has read ahead. If it then went on from there on a new connection, a sound commit was refused, as a tester (a model) showed. A commit that only one connection can have led to now shows that to be the consumer's own, and its successor may begin anywhere that it has been. `TestAConsumerThatHasCommittedMayGoBackOnANewConnection` failed before. Until such a commit its requests are those of a leap, and a repeat is better than a skip. `TestAConsumerThatGoesBackOnANewConnectionHasNoCommitRefused` is marked for that.
 

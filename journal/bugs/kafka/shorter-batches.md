@@ -10,7 +10,7 @@ This is row K2 of the list of known faults. An independent reviewer of the journ
 
 **A bug in the first attempt.** A batch that a split had let others overtake got `INVALID_RECORD` before any comparison, which says that it is not stored. A tester (a model) found that with librdkafka. It now gets `UNKNOWN_SERVER_ERROR`, as `TestAnOvertakenBatchThatMayRepeatAStoredOneIsNotCalledUnstored` checks.
 
-**A second bug in it.** A gateway that may not read refused new records for their timestamps alone, as did any after a split had moved a batch. Each now keeps a hash of the last four million such records that it has sent. `TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpoch` and `TestANewRecordOpensAnEpochAfterABatchThatASplitMoved` failed before. That takes up to 32 MiB for each user, and a hash of each such record, whose time was not measured.
+**A second bug in it.** A gateway that may not read refused new records for their timestamps alone, as did any after a split had moved a batch. Each now keeps a hash of the last four million such records that it has sent. `TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpoch` and `TestANewRecordOpensAnEpochAfterABatchThatASplitMoved` failed before. That takes up to 32 MiB for each user, and a hash of each such record, whose time was not measured. In a private topic it does not help an id from before the fifth rules, for which `TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpochOfAnIDThatIsNotRandom` is marked.
 
 **Cost.** A gateway that can neither read a batch back nor remember it refuses a new record that is dated within a window. A batch that the last release stored has no window, so only its last record is sure to be found. That release in turn finds no copy of what this one stored, so a member's gateways should be replaced together.
 
