@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"errors"
+	"runtime/debug"
 	"slices"
 )
 
@@ -23,16 +24,18 @@ func (t *TLS) shed() {
 	if t.config.Memory == nil {
 		return
 	}
-	used, total := t.config.Memory()
+	part := t.partOfMemory()
+	if part > 0 { // half of a heap can be garbage
+		debug.FreeOSMemory()
+		part = t.partOfMemory()
+	}
 	self := t.config.Credential().Member
 	var surplus []*tlsConn
 	t.mu.Lock()
-	if t.memoryPart = 0; total-used < total/shortParts {
-		t.memoryPart = total / partyParts
-	}
+	t.memoryPart = part
 	for p, conns := range t.callers {
-		if t.memoryPart > 0 && (!p.broker || p.Member != self) {
-			surplus = append(surplus, conns.beyond(t.memoryPart)...)
+		if part > 0 && (!p.broker || p.Member != self) {
+			surplus = append(surplus, conns.beyond(part)...)
 		}
 	}
 	t.mu.Unlock()
@@ -43,6 +46,13 @@ func (t *TLS) shed() {
 	for _, c := range surplus {
 		t.oust(c, errNoMemory)
 	}
+}
+
+func (t *TLS) partOfMemory() int64 {
+	if used, total := t.config.Memory(); total-used < total/shortParts {
+		return total / partyParts
+	}
+	return 0
 }
 
 // beyond returns the connections that must go for the rest to fit in so many bytes. Long queues go first, and then as in firstToGo.

@@ -18,7 +18,7 @@
 
 **Cause.** The limits allow for the largest members. Within them, one member's connections can take about 2 GiB, and its unread answers 512 MiB on each channel, where the manual asks for a server of 4 GiB. That was found by reading.
 
-**Fix.** Twice a second, a server compares what it holds with the memory of its machine, container or service. With under a quarter left, it holds each member's clients to a sixteenth, and likewise its admins and its broker. It closes the longest queues first, then waiting producers' connections, and then the newest, and refuses more.
+**Fix.** Twice a second, a server compares what it holds with the memory of its machine, container or service. With under a quarter left even after a collection of garbage, it holds each member's clients to a sixteenth, and likewise its admins and its broker. It closes the longest queues first, then waiting producers' connections, and then the newest, and refuses more.
 
 **Test.** `TestAServerThatIsNearlyOutOfMemoryHoldsEachMemberToAPart`.
 
