@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -62,4 +63,30 @@ func TestAnotherMembersRelayThatReadsSlowlyDelaysASendByUnderASecond(t *testing.
 	relay.Machine.Link = &simhost.Link{BytesPerSecond: 200 << 10}
 	ticket, _, _ := s.Add(nil, s.event(1<<20-100))
 	c.Await("it is appended", time.Second, func() bool { return final(ticket) })
+}
+
+// Its link takes a second for the batch, which its own member's relay has shown it.
+func TestARelayThatReadsSlowlyGainsLittleFromAGuestsNarrowLink(t *testing.T) {
+	known.Bug(t)
+	c := start(t)
+	relay := c.Relay(5)
+	s := open(t, c, 1, "")
+	s.machine.Link = &simhost.Link{BytesPerSecond: 1 << 20}
+	send := func() time.Duration {
+		began := c.Elapsed()
+		ticket, _, _ := s.Add(nil, s.event(1<<20-100))
+		if err := s.outcome(ticket); err != nil {
+			t.Fatal(err)
+		}
+		return c.Elapsed() - began
+	}
+	usual := send()
+	c.Nodes[1].Kill()
+	if send(); s.relay.Member != 5 {
+		t.Fatalf("the producer is with member %d", s.relay.Member)
+	}
+	relay.Machine.Link = &simhost.Link{BytesPerSecond: 200 << 10}
+	if took := send(); took > 2*usual+time.Second {
+		t.Errorf("a send took %v, where %v is usual", took, usual)
+	}
 }

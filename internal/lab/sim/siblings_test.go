@@ -5,11 +5,22 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
-// With two members dead and the other five in trouble, no choice of sources helps.
 func TestSilentLinksBetweenSiblingsStopDeliveriesForAboutASecond(t *testing.T) {
 	t.Parallel()
+	cutSiblings(t, 1500*time.Millisecond)
+}
+
+func TestSilentLinksBetweenSiblingsStopDeliveriesForUnderASecond(t *testing.T) {
+	known.Bug(t)
+	cutSiblings(t, time.Second)
+}
+
+// With two members dead and the other five in trouble, no choice of sources helps.
+func cutSiblings(t *testing.T, longest time.Duration) {
 	const rate, members = 200, 5
 	for name, test := range map[string]struct {
 		seed               uint64
@@ -42,7 +53,7 @@ func TestSilentLinksBetweenSiblingsStopDeliveriesForAboutASecond(t *testing.T) {
 				l.phase(rate, time.Second)
 				l.phase(rate/10, 2*time.Second)
 				worst := slices.MaxFunc(l.groups[0].handled, func(a, b handling) int { return cmp.Compare(a.delay, b.delay) })
-				if worst.delay > 1500*time.Millisecond || l.behind() > rate/10 || l.lanesLost > 0 {
+				if worst.delay > longest || l.behind() > rate/10 || l.lanesLost > 0 {
 					t.Errorf("an event took %v, %d are not handled, and %d lanes were lost", worst.delay, l.behind(), l.lanesLost)
 				}
 				l.Heal()

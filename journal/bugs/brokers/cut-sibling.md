@@ -71,3 +71,7 @@ This is part of row B8 of the list of known faults. Where a third store reaches 
 When the two stores stopped serving, a worker lost all its sources, and had new connections within 30 ms. But a source that was dropped rests for 100 ms, and the worker looked for sources again only at the next status, 750 ms later. It now also looks when the rest is over. See `TestAConsumerWhoseConnectionsAllEndTogetherWaitsForNoFurtherStatus`. That costs nothing, and was not run with real processes.
 
 **Found by** the simulator's test of silent links.
+
+## Still over a second
+
+This is open, and is row D17 of the list of known faults. The manual gives a store's fault under a second, and these cuts still cost a little more. `TestSilentLinksBetweenSiblingsStopDeliveriesForUnderASecond` is marked.

@@ -28,6 +28,6 @@ This is part of row B9 of the list of known faults, which a model found by readi
 
 **Tests.** `TestAnotherMembersRelayThatReadsSlowlyDelaysASendByUnderASecond` failed before. `TestAGuestOnANarrowLinkTriesOnlyAFewRelaysAndOnlyOnce` bounds the cost. `TestAnotherMembersRelayCannotKeepAProducerByReadingSlowly` required that such a relay be kept for 2.5 s, and now requires a tenth of that.
 
-**Cost.** A guest whose link is narrow leaves f honest relays after half a second each, once. A hostile relay can still have 5 s from such a guest, whose batches are slow at any relay.
+**Cost.** A guest whose link is narrow leaves f honest relays after half a second each, once. A hostile relay can still have 5 s from such a guest, whose batches are slow at any relay. That is open, and `TestARelayThatReadsSlowlyGainsLittleFromAGuestsNarrowLink` is marked.
 
 **What failed.** My first version only closed the connection, which goes on sending what it has. That made each next relay slower still, and a batch of 4 s took 16.
