@@ -368,8 +368,24 @@ func newProposal(current *identity.Cluster, info *wire.ProposalInfo) (*Proposal,
 	}
 	p := describeProposal(current, info)
 	p.next, p.harm = next.Config, control.CheckEffects(current, next)
+	if info.RebasedTo > 0 {
+		p.harm = cmp.Or(p.harm, checkPublishedKeys(current, next))
+	}
 	p.Note, p.Version, p.Changes = info.Note, next.Version(), config.Differences(current.Config, next.Config)
 	return p, nil
+}
+
+// checkPublishedKeys is for a proposal that has outlived other changes, one of which may have shut out a holder of its reading key.
+func checkPublishedKeys(current, next *identity.Cluster) error {
+	for id := range current.Members() {
+		m := current.Member(id)
+		used := identity.KeyInForce(m, "").Public
+		wanted := next.Member(id).GetReadingKey()
+		if next.SharesIssuer(current, id) && !slices.Equal(used, m.ReadingKey) && !slices.Equal(wanted, m.ReadingKey) && !slices.Equal(wanted, used) && !next.Gone(id) {
+			return fmt.Errorf("%s has published another reading key, and a revoked reader may have the one in this proposal: have it withdrawn", m.Name)
+		}
+	}
+	return nil
 }
 
 // describeProposal fills in all but what the proposal says.

@@ -27,7 +27,18 @@ var le = binary.LittleEndian
 
 // NoteKey returns the note of a member's reading key, which it published in a version of c's era.
 func NoteKey(c *identity.Cluster, ca crypto.Signer, m wire.MemberID, version uint64, key []byte) ([]byte, error) {
-	note := append(le.AppendUint64(le.AppendUint64(nil, c.Era().Serial), version), key...)
+	return signNote(c, ca, m, append(le.AppendUint64(le.AppendUint64(nil, c.Era().Serial), version), key...))
+}
+
+// RenewKeyNote has a member's new CA sign a note that still holds. It returns any other as it is.
+func RenewKeyNote(c *identity.Cluster, ca crypto.Signer, m wire.MemberID, note []byte) ([]byte, error) {
+	if _, keys := openKeyNote(c, m, note); keys == nil {
+		return note, nil
+	}
+	return signNote(c, ca, m, slices.Clone(note[:noteSignatureAt]))
+}
+
+func signNote(c *identity.Cluster, ca crypto.Signer, m wire.MemberID, note []byte) ([]byte, error) {
 	signature, err := Eraless(c).Sign(ca, domainKeyNote, noteToSign(c, m, note))
 	return append(note, signature...), err
 }

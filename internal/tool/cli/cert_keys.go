@@ -89,28 +89,36 @@ func (a *app) settleKeys(ctx context.Context, f *member.Folder, why member.Purpo
 	return done, err
 }
 
-func (a *app) planKeys(ctx context.Context, conn *blocking.Conn, f *member.Folder, why member.Purpose, publish bool) (done settled, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
-	defer cancel()
-	for ; ; time.Sleep(conflictPause) {
-		history, current, err := conn.AppliedChanges(ctx)
-		if err != nil {
-			return done, unwritten(err)
+// planKeys gives each try a whole timeout while versions go by, since participants publish in turn.
+func (a *app) planKeys(ctx context.Context, conn *blocking.Conn, f *member.Folder, why member.Purpose, publish bool) (settled, error) {
+	for version, deadline := uint64(0), time.Now(); ; time.Sleep(conflictPause) {
+		if now := conn.Cluster().Version(); now != version {
+			version, deadline = now, time.Now().Add(a.timeout)
 		}
-		if done.cluster, err = conn.Cluster().Instead(current); err != nil {
-			return done, err
-		}
-		if done.KeysPlan, err = f.PlanKeys(done.cluster, history, why); err != nil || done.Publication == nil || !publish {
-			return done, err
-		}
-		if _, err = conn.Submit(ctx, done.Publication); err == nil {
-			_, _ = conn.Describe(ctx) // only for the version's number
-			done.cluster = conn.Cluster()
-		}
-		if !errors.Is(err, tallylog.ErrConflict) {
+		trying, cancel := context.WithDeadline(ctx, deadline)
+		done, err := tryKeys(trying, conn, f, why, publish)
+		if cancel(); !errors.Is(err, tallylog.ErrConflict) {
 			return done, err
 		}
 	}
+}
+
+func tryKeys(ctx context.Context, conn *blocking.Conn, f *member.Folder, why member.Purpose, publish bool) (done settled, _ error) {
+	history, current, err := conn.AppliedChanges(ctx)
+	if err != nil {
+		return done, unwritten(err)
+	}
+	if done.cluster, err = conn.Cluster().Instead(current); err != nil {
+		return done, err
+	}
+	if done.KeysPlan, err = f.PlanKeys(done.cluster, history, why); err != nil || done.Publication == nil || !publish {
+		return done, err
+	}
+	if _, err = conn.Submit(ctx, done.Publication); err == nil {
+		_, _ = conn.Describe(ctx) // only for the version's number
+		done.cluster = conn.Cluster()
+	}
+	return done, err
 }
 
 // keepNote writes it where recover sign looks, which is beside the admin's certificate.

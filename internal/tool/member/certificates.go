@@ -144,6 +144,9 @@ func (f *Folder) read(path string) (identity.Peer, error) {
 }
 
 func (f *Folder) certify(path string, peer identity.Peer, validity time.Duration) (identity.Peer, error) {
+	if err := f.renewKeyNote(); err != nil {
+		return identity.Peer{}, err
+	}
 	now := time.Now()
 	peer.NotBefore, peer.NotAfter = now.Add(-backdating).UnixNano(), now.Add(validity).UnixNano()
 	// The number is drawn from the key, so that revoking it ends the key's other certificates too.

@@ -116,6 +116,23 @@ func (p *planner) note(history []*wire.AppliedChange, publishing bool, next []id
 	return recovery.NoteKey(p.cluster, p.authority.Signer, p.self, version, own.Public)
 }
 
+// renewKeyNote goes with each new certificate, so that the note outlasts the former CA as those do.
+func (f *Folder) renewKeyNote() error {
+	path := config.KeyNotePath(f.Dir, f.Card.Name)
+	note, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || !f.changingCA() {
+		return nil
+	}
+	known, self, unread := f.cluster()
+	if err := errors.Join(err, unread); err != nil || !f.Serves(known.Cluster, self) {
+		return err
+	}
+	if note, err = recovery.RenewKeyNote(known.Cluster, f.authority.Signer, self, note); err != nil {
+		return err
+	}
+	return config.Replace(path, note, config.Public)
+}
+
 func (p *planner) publishes() bool {
 	return p.cluster.HasTopicKeys(p.self) && len(p.inForce("").Public) > 0
 }

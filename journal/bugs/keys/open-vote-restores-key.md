@@ -4,7 +4,7 @@
 
 **Cause.** A vote for a reading key ends what its member has published, and a publication voids no proposal.
 
-**Fix.** `cert revoke` still revokes and replaces the keys. It then exits with 1 and names the proposal, if one has another reading key than the member's newest.
+**Fix.** `cert revoke` still revokes and replaces the keys. It then exits with 1 and names the proposal, if one has another reading key than the member's newest. An approver refuses that proposal too.
 
 **Not chosen.** If the publication voided that proposal, a hostile member could void the vote that replaces its keys.
 

@@ -24,7 +24,7 @@ An independent tester of this fix (a model) found that the reading keys which re
 
 **Not chosen.** The topics' own keys could add 31 KB for each member to every proof. To refuse sends until the member had published again would let a hostile one stop a topic.
 
-**Bugs in that fix.** An independent tester of it (a model) found two. A note no longer counted once its CA was retired, so it now counts under the kept state's CA too, unless the member's other keys were replaced. And `cert reading-keys` gave new keys to a holder whose revocation was lost, so it now heeds the folder's own record. A note from a CA that both came and went after the backup still counts for nothing, unless `cert reading-keys` has run since.
+**Bugs in that fix.** An independent tester of it (a model) found two. A note no longer counted once its CA was retired, so it now counts under the kept state's CA too, unless the member's other keys were replaced. And `cert reading-keys` gave new keys to a holder whose revocation was lost, so it now heeds the folder's own record. That tester then lost a note from a CA that both came and went after the backup. So a new CA now signs the folder's note again, with its first certificate. A copy beside an admin's certificate in another folder is not renewed.
 
 **Tests.** The script `recover-revoked-reader`, and `FuzzOnlyItsCANotesAMembersKey`.
 
