@@ -21,4 +21,11 @@ After more fixes, the two were timed again in the same way. The worst run, the r
 | `85cfc302` | 73, 55, 54, 53 | 147, 101, 101, 99 | 196, 194, 187, 186 |
 | `61ddb53c` | 58, 53, 54, 55 | 106, 93, 95, 104 | 200, 186, 193, 191 |
 
+A third timing followed the fixes to dates, participants and the audit log. This time the worst run was the new build's, and again it was the one that waited most for the host.
+
+| Build | p50, ms | p99, ms | Processor µs an event |
+|---|---|---|---|
+| `85cfc302` | 56, 52, 54, 58 | 102, 96, 93, 100 | 198, 186, 190, 192 |
+| `ef4771af` | 52, 54, 64, 55 | 95, 102, 125, 95 | 188, 190, 193, 194 |
+
 This job has no stores, archivers, gateway or faults. What the fixes cost there was not measured, and each bug's file says what is expected.
