@@ -56,7 +56,7 @@ The runs were made singly on a crowded machine, most with other seeds than the s
 | `results-come-once` | Brokers ignored `only_from` |
 | `proofs-hold` | Dates were 400 ms early, on one site |
 
-None was planted for P179, P181 or P182, which only older checks judge. **`bursts` missed its planted fault** on two seeds: chapters gave up their kept bundles too. A later try added a quiet topic whose events outlive those chapters, and read it at the end. The fault then ran at up to five brokers, and five seeds still held, probably because brokers with room had copies. With the fault at every broker, one run of three broke `progress`. The added read never failed, so it was not kept, and this part of row T12 of the list of known faults is open.
+None was planted for P179, P181 or P182, which only older checks judge. **`bursts` missed its planted fault** on two seeds: chapters gave up their kept bundles too. A later try added a quiet topic whose events outlive those chapters, and read it at the end. The fault then ran at up to five brokers, and five seeds still held, probably because brokers with room had copies. With the fault at every broker, one run of three broke `progress`. The fault does harm only if nearly every broker thins the same chapter. `TestAChapterThatHasGivenUpExpiredBundlesKeepsTheRestThroughAPowerLoss` sets that up on the simulated host, and is the test that the planted bug `a-chapter-gives-up-kept-bundles` must fail. The added read never failed, so it was not kept, and this part of row T12 of the list of known faults is open.
 
 ## Earlier runs
 

@@ -2,7 +2,9 @@ package broker_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -40,11 +42,24 @@ func TestEventsOutliveEveryCopyOfTheirChaptersIndex(t *testing.T) {
 }
 
 func (l *loaded) flipAnotherBitInEach(value string) {
+	l.flipNear(value, func(_ string, before []byte) int { return len(before) })
+}
+
+// flipInFrame damages the frame around a value, from some byte of that on.
+func (l *loaded) flipInFrame(value string, from int) {
+	l.flipNear(value, func(name string, before []byte) int {
+		tag, _ := strconv.ParseUint(name[strings.LastIndex(name, "-")+1:], 16, 64)
+		return bytes.LastIndex(before, binary.LittleEndian.AppendUint64(nil, tag)) + from
+	})
+}
+
+// flipNear damages another byte at each broker, and restarts all. first is given the file with the value, up to that.
+func (l *loaded) flipNear(value string, first func(name string, before []byte) int) {
 	for id, n := range l.Nodes {
 		n.Kill()
 		name := n.Machine.Disk.Find([]byte(value))
 		data, _ := disk.ReadFile(n.Machine.Disk.Mount(), name)
-		n.Machine.Disk.FlipBit(name, int64(bytes.Index(data, []byte(value))+id))
+		n.Machine.Disk.FlipBit(name, int64(first(name, data[:bytes.Index(data, []byte(value))])+id))
 	}
 	for id := range l.Nodes {
 		l.Restart(wire.Seat(id))
@@ -155,6 +170,41 @@ func TestABundleThatIsInNoChapterYetIsSplicedToo(t *testing.T) {
 	l.appendOthers(want[3:])
 	l.RunFor(100 * time.Millisecond)
 	l.flipAnotherBitInEach(want[3])
+	l.expectOther(want)
+}
+
+func TestSuchABundleOutlivesDamageToEachCopysLabel(t *testing.T) { damageNewestFrame(t, 20) }
+
+// Without its tag, a frame looks like one that was left in a file which is being used again.
+func TestSuchABundleOutlivesDamageToEachCopysTag(t *testing.T) {
+	known.Bug(t)
+	damageNewestFrame(t, 0)
+}
+
+func damageNewestFrame(t *testing.T, from int) {
+	l, want := withOneChapter(t)
+	want = append(want, "the newest event")
+	l.appendOthers(want[3:])
+	l.RunFor(100 * time.Millisecond)
+	l.flipInFrame(want[3], from)
+	l.expectOther(want)
+}
+
+// The events' own bytes are sound at every broker.
+func TestEventsOutliveTheSameDamageInEveryCopyOfTheirChaptersIndex(t *testing.T) {
+	known.Bug(t)
+	l, want := withOneChapter(t)
+	for _, n := range l.Nodes {
+		n.Kill()
+		names, _ := n.Machine.Disk.Mount().List()
+		for at := range int64(8) {
+			n.Machine.Disk.FlipBit(names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "chapter-") })], 20+at)
+		}
+	}
+	for id := range l.Nodes {
+		l.Restart(wire.Seat(id))
+	}
+	l.RunFor(time.Minute)
 	l.expectOther(want)
 }
 

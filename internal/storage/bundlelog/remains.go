@@ -15,7 +15,11 @@ func (l *Log) noteRemains(seg segment.Segment, f disk.File, end, to int64) int64
 	for at := end; ; {
 		switch length, label := seg.Claimed(f, at, labelSize); {
 		case label != nil && at+segment.Overhead+length <= to:
-			l.remains[chapter.RefAt(label[1:])] = Place{seg.Number, uint32(at), uint32(length - labelSize)}
+			p := Place{seg.Number, uint32(at), uint32(length - labelSize)}
+			l.remains[chapter.RefAt(label[1:])] = p
+			if b, err := batch.ParseBundle(l.ReadUnchecked(p)); err == nil { // the damage may be in the label
+				l.remains[b.Ref] = p
+			}
 			end = at + segment.Overhead + length
 			at = end
 		case at < disk.RoundUp(at):

@@ -26,13 +26,11 @@ At first a damaged bundle counted as dead, so compaction could free it before th
 
 **Cause.** A start passed over damaged frames, and wrote over any at the log's end. And remains could be asked for only by their place in a chapter.
 
-**Fix.** A start notes each damaged frame by its label, and writes after it. A broker whose execution has waited two seconds for a bundle asks every peer for its remains by that name, and splices them as above.
+**Fix.** A start notes each damaged frame by its label and by its bytes' own hash, and writes after it. A broker whose execution has waited two seconds for a bundle asks every peer for its remains by that name, and splices them as above.
 
-**Tests.** `TestABundleThatIsInNoChapterYetIsSplicedToo`, which was marked, and `TestSuchABundleIsSplicedFromStoresThatHaveEachStartedAlone`.
+**Tests.** `TestABundleThatIsInNoChapterYetIsSplicedToo`, which was marked, `TestSuchABundleOutlivesDamageToEachCopysLabel` and `TestSuchABundleIsSplicedFromStoresThatHaveEachStartedAlone`.
 
 **Cost.** A frame that a power loss tore keeps its space, and `inspect` names it until the next checkpoint. Bundles are spliced one at a time, a few seconds apart.
-
-**What it does not cover.** A copy whose frame is damaged in its first 65 bytes is not found.
 
 ## A chapter that is lost everywhere
 
@@ -58,6 +56,8 @@ No fix of these was built.
 
 | What happens | Marked test | What a fix would take |
 |---|---|---|
+| Sound events must be voted lost if their chapter has more than a bit wrong in the same place everywhere | `TestEventsOutliveTheSameDamageInEveryCopyOfTheirChaptersIndex` | Parity in each chapter's file, which is a new format |
+| A bundle that is in no chapter yet is lost if every copy is damaged in the first 12 bytes of its frame, and all brokers restart | `TestSuchABundleOutlivesDamageToEachCopysTag` | A search for frames with nearly the right tag |
 | At most 6,000 ranges can be voted lost, and a lost chapter takes one for each lane that grew in it | `TestAnyNumberOfRangesCanBeVotedLost` | A list outside the configuration, which every proposal, checkpoint and archive's head carries whole |
 | After a restore from one backup, an extract of earlier rules with lost events stays at that broker | `TestAnEarlierRulesExtractWithLostEventsSpreadsFromTheOnlyBackup` | A second vote, on its hash. Running hashes prove its events, but not their heights or signatures, so a liar that claimed the only copy could forge those |
 
