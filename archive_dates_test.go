@@ -167,7 +167,15 @@ func TestAnUnlistedArchiveKeepsWhatAGroupHasYetToReplay(t *testing.T) {
 	})
 }
 
-func TestAReplayKeepsNoExpiredStepFromBeforeItsStart(t *testing.T) {
+func TestAReplayKeepsNoExpiredStepFromBeforeItsStart(t *testing.T) { expireBesideReplay(t, 40) }
+
+// Nothing else has the events that the group has yet to commit.
+func TestAStoppedReplayKeepsNoStepPastItsAge(t *testing.T) {
+	known.Bug(t)
+	expireBesideReplay(t, 0)
+}
+
+func expireBesideReplay(t *testing.T, want uint64) {
 	madeup.Test(t, func(t *testing.T) {
 		const age = 40 * time.Second
 		dir := t.TempDir()
@@ -179,7 +187,7 @@ func TestAReplayKeepsNoExpiredStepFromBeforeItsStart(t *testing.T) {
 		r.addSteps(c, 2)
 		r.catchUpFor(c, 15*time.Second)
 		applyChanges(t, cluster, tallylog.CreateGroup(tallylog.GroupConfig{Name: "replay", Topic: tallytest.Topic, Members: []string{"*"}}, []uint64{79}))
-		if r.catchUpFor(c, age+10*time.Second); r.verify().Events != 40 {
+		if r.catchUpFor(c, age+10*time.Second); r.verify().Events != want {
 			t.Fatalf("it has %+v", r.verify())
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func archivedBy(members ...uint32) func(*wire.Cluster) {
@@ -149,6 +150,16 @@ func TestAStoppedArchiverHoldsOnlyWhatItHasNotStored(t *testing.T) {
 	wantUncheckedStart(t, l, "before the one that is back has checked", 3)
 	check(l, state.AllShares, 4)
 	wantUncheckedStart(t, l, "after that", 5)
+}
+
+// Only an archiver reads its bucket back, and no step goes unread.
+func TestATopicsOnlyArchiverHoldsNothingThatItStoredBeforeItStopped(t *testing.T) {
+	known.Bug(t)
+	l := newLog(noGroups, retain(4*time.Second, 64*megabyte, 1000), archivedBy(1))
+	appendLarge(l, 3)
+	claim(l, newestStep(l), 1)
+	idle(l, 5*time.Minute)
+	wantUncheckedStart(t, l, "long past their age", 3)
 }
 
 func TestChecksThatWaitedForADeadArchiveAreMadeAgainOnceTheTopicIsPastItsSize(t *testing.T) {

@@ -14,6 +14,6 @@ The fixes for [wrong clocks](wrong-clocks.md) and for [replays](../groups/replay
 
 **A bug that this caused.** An independent tester of the fix (a model) saw a replay under the fifth rules lose 6,000 events, since those rules do not say what groups need. There, nothing now expires while the topic has a voted group that was given a start, which `TestUnderTheFifthRulesNoStepGoesThatAGroupMayReplay` shows.
 
-**What remains.** A step that a voted group has yet to commit stays past its age, since deleting it would make that group miss events. Deleting the group lets it go.
+**What remains.** A step that a voted group has yet to commit stays past its age, since deleting it would make that group miss events. Deleting the group lets it go. This is open, and `TestAStoppedReplayKeepsNoStepPastItsAge` is marked.
 
 **Found by** a model that compared the manual with the promises.

@@ -12,6 +12,6 @@
 
 **Cost.** Beside a stopped archiver, an expiry can come a minute late. If that archiver's bucket has lost the step, it must copy it from another.
 
-**What remains.** With f+1 or fewer listed, a stopped archiver still holds what it has stored. A bucket that nobody reads looks the same whether or not it has lost the step, and `archive-unwatched-claim` shows what letting it go would cost.
+**What remains.** With f+1 or fewer listed, a stopped archiver still holds what it has stored. A bucket that nobody reads looks the same whether or not it has lost the step, and `archive-unwatched-claim` shows what letting it go would cost. Brokers that serve the archive could read it back in its place, which was not built. So this is open, and `TestATopicsOnlyArchiverHoldsNothingThatItStoredBeforeItStopped` is marked.
 
 **Found by** a model that compared the manual with the promises.
