@@ -59,7 +59,8 @@ func (l *loaded) flipNear(value string, first func(name string, before []byte) i
 		n.Kill()
 		name := n.Machine.Disk.Find([]byte(value))
 		data, _ := disk.ReadFile(n.Machine.Disk.Mount(), name)
-		n.Machine.Disk.FlipBit(name, int64(first(name, data[:bytes.Index(data, []byte(value))])+id))
+		before, _, _ := bytes.Cut(data, []byte(value))
+		n.Machine.Disk.FlipBit(name, int64(first(name, before)+id))
 	}
 	for id := range l.Nodes {
 		l.Restart(wire.Seat(id))
