@@ -142,10 +142,12 @@ func TestNoNameIsNotThatOfAnEmptySeat(t *testing.T) {
 
 func (tr trouble) summary() string { return summary(tr.spare, strings.Fields(tr.kinds)) }
 
-// summary leaves out missing history, which follows from a lost store only if that had any.
+// summary leaves out missing history, which follows from a lost store only if that had any, and the relays that this cluster lacks.
 func summary(spare int, kinds []string) string {
 	slices.Sort(kinds)
-	return fmt.Sprintf("(%d spare, problems %v)", spare, slices.DeleteFunc(slices.Compact(kinds), func(kind string) bool { return kind == health.ProblemHistory }))
+	return fmt.Sprintf("(%d spare, problems %v)", spare, slices.DeleteFunc(slices.Compact(kinds), func(kind string) bool {
+		return kind == health.ProblemHistory || kind == health.ProblemRelay
+	}))
 }
 
 func summaryOf(status tallylog.Status) string {
@@ -153,7 +155,7 @@ func summaryOf(status tallylog.Status) string {
 	for _, p := range status.Problems {
 		kinds = append(kinds, string(p.Kind))
 	}
-	return summary(status.Spare, slices.DeleteFunc(kinds, func(kind string) bool { return kind == "relay" }))
+	return summary(status.Spare, kinds)
 }
 
 func (w *watched) byStatus() string {
@@ -210,7 +212,7 @@ func (w *watched) expectAlerts(tr trouble) {
 	w.eventually("the metrics", tr.summary(), func() string { metrics = w.get(0, "/metrics"); return summaryOfMetrics(metrics) })
 	var series, firing []object
 	for _, match := range regexp.MustCompile(`(?m)^(tallylog_\S+) ([-.\de+]+)$`).FindAllStringSubmatch(metrics, -1) {
-		if !regexp.MustCompile(`timestamp|sync_seconds|lag_seconds|clock|stage`).MatchString(match[1]) { // which depend on time and on the machine
+		if !regexp.MustCompile(`timestamp|sync_seconds|lag_seconds|clock|stage|kind="relay"`).MatchString(match[1]) { // which depend on time, on the machine and on relays
 			series = append(series, object{"series": match[1], "values": strings.Repeat(match[2]+" ", 21)})
 		}
 	}
