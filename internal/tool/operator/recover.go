@@ -111,7 +111,7 @@ func gather(ctx context.Context, c *blocking.Conn, earlier []*wire.SignedRecover
 	})
 	for id, failure := range g.unheard {
 		seat, now := wire.Seat(id), c.Cluster()
-		if failure != nil && !slices.Contains(leftOut, seat) && !identity.SameContact(c.Profile.Cluster.Broker(seat), now.Broker(seat)) {
+		if failure != nil && !slices.Contains(leftOut, seat) && !identity.SameContact(c.Profile.Filed().Cluster.Broker(seat), now.Broker(seat)) {
 			g.unheard[id] = fmt.Errorf("its keys or address have changed, so it may need the file from tallylog recover cluster-file: %w", failure)
 		}
 	}

@@ -10,6 +10,8 @@
 
 **Fix.** A client whose export fails saves the proofs that it has checked. If those lack a change that it has heard of, the next client must ask a quorum. Evidence may have spare witnesses, and a broker drops a piece with too few. The audit tries a new export if the admins' file refuses a proof.
 
+**A bug in that fix,** which CI showed. A first `recover plan` now kept a change that no broker had executed, and a second then left out its advice to run `recover cluster-file`. That advice now goes by the cluster file itself, and the script `unexecuted-keys` asks twice. Such a change is safe to keep. Its proof is final, the running client already trusted it, and no broker takes its keys from the copy.
+
 **Tests.** `TestAClientKeepsAProvedChangeOfKeysThoughItIsCutOffAsItCloses`, `TestAClientThatGotNoProofOfAChangeOfKeysMakesTheNextAskAQuorum` and `TestEvidenceOutlastsAFallOfFAndGivesWayAtARise`.
 
 **Cost.** After such a failure, the next client cannot start to read without a quorum.
