@@ -260,3 +260,16 @@ func TestKafkaJSGetsNoFatalRefusalAfterASlowHandlerOrManyRetries(t *testing.T) {
 		}
 	})
 }
+
+func TestEndsThatAClientWithNoNameAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged(t *testing.T) {
+	known.Bug(t)
+	askEndsOfNewLanes(t, "")
+}
+
+func TestAProducerFromBeforeTheSixthRulesBeginsAPartitionWithBackdatedRecords(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		wantCode(t, r.sendAs(appender.NewProducerID(7), 0, 0, 0, time.UnixMilli(10), "backdated"), nil)
+	})
+}

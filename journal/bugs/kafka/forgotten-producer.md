@@ -14,7 +14,7 @@ This is row K4 of the list of known faults. An independent reviewer of the journ
 
 **A partition's first batch** looked like a new producer's, and was still stored again. Under the sixth rules a gateway enrols each id in the cluster before it gives it out. A writer that is forgotten and comes back is not enrolled, so old records begin a partition only if their producer has been known all along. `TestAPartitionsFirstBatchThatIsRetriedAfterADayIsStoredOnce` and `TestOnlyAProducerThatWasNeverForgottenBeginsAPartitionWithOldRecords` failed before. A new producer waits one block for its id, which has one random bit less. In an outage it is told after 25 s to ask again, since a tester (a model) showed that KafkaJS gives up at 30 s. It asks only as often as its `retries` allow. A list of forgotten ids lost on paper, since it too must forget.
 
-**An id from before the sixth rules** is not enrolled, so under those it too may begin a partition only with records of the present. `TestAFirstBatchFromBeforeTheSixthRulesThatIsRetriedAfterADayIsStoredOnce` failed before. A producer that backdates its records, and has run since before the vote, must be replaced before it uses a new partition. Under the fifth rules no new producer would fare better, so such a batch still passes there.
+**An id from before the sixth rules** is not enrolled, so under those it too may begin a partition only with records of the present. `TestAFirstBatchFromBeforeTheSixthRulesThatIsRetriedAfterADayIsStoredOnce` failed before. A producer that backdates its records, and has run since before the vote, must be replaced before it uses a new partition. `TestAProducerFromBeforeTheSixthRulesBeginsAPartitionWithBackdatedRecords` is marked for that. Under the fifth rules no new producer would fare better, so such a batch still passes there.
 
 **What is open.** A retry that is dated in the present still passes, for which `TestARetryAfterADayThatIsDatedAnewIsStoredOnce` is marked. `TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID` is marked for [a new id](renumbered-records.md), and `TestRecordFromOverFiveBatchesBackIsNotStoredAgainInANewEpoch` for a client that leaves more than Kafka's five batches unanswered. The reviewer's design below has not been built.
 
