@@ -159,7 +159,7 @@ func (c *Client) scanRecords(ctx context.Context, polled *polls, filter HistoryF
 			err = polled.check(c.conn.Core, filter.poll(kind), filter.FromHeight, identity.Position{Era: basis.Era, Height: s.present})
 		}
 		if err == nil {
-			if given, follows := polled.given(filter.poll(kind), filter.FromHeight, basis.Era); !follows {
+			if given, follows := polled.given(filter.poll(kind), filter, basis.Era); !follows {
 				err = c.checkSkipped(ctx, s, filter, basis.Era, given)
 			}
 		}

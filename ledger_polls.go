@@ -80,12 +80,19 @@ func (ps *polls) justFound(group string, height uint64, era *identity.Era) bool 
 	return false
 }
 
-// given returns the heights of a search's entries so far, and whether one follows from them, so that check can judge it.
-func (ps *polls) given(p poll, from uint64, era *identity.Era) (place pollPlace, follows bool) {
+// given returns the heights of a search's entries so far, and whether its next follows from them, so that check can judge it.
+// They may have gone to another part of the program, so a filter's own time is the better witness.
+func (ps *polls) given(p poll, filter HistoryFilter, era *identity.Era) (place pollPlace, follows bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	place = ps.reached[p]
-	return place, from == 0 || place.lowest <= from && from <= place.Height+1 || ps.justFound(p.group, from, era)
+	place, from := ps.reached[p], filter.FromHeight
+	switch {
+	case from == 0 || from == place.Height+1 || ps.justFound(p.group, from, era):
+		return place, true
+	case filter.Since.IsZero():
+		return place, place.lowest <= from && from <= place.Height
+	}
+	return pollPlace{}, false
 }
 
 // checkSkipped refuses a height of no known era if it skips an entry from after a recovery, which its caller may

@@ -316,6 +316,11 @@ func TestAPollerThatRestartsAcrossARecoveryPassesNoEntryOfTheLedger(t *testing.T
 				t.Errorf("once it has looked at the entry of height %d, it gets %v", earlier.Height, err)
 			}
 		}
+		auditor := cluster.Client(0)
+		must(t, errorOf(collect(auditor.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group}))))
+		if _, err := collect(auditor.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: lost.Height + 1, Since: lost.Time})); !errors.Is(err, tallylog.ErrHistoryLost) {
+			t.Errorf("once its client has read the whole ledger, it gets %v", err)
+		}
 		for _, since := range []time.Time{{}, lost.Time} {
 			if entries, err := restartAt(lost.Height+1, since); !errors.Is(err, tallylog.ErrHistoryLost) {
 				t.Errorf("after a lost entry, and since %v, it gets %d entries and %v", since, len(entries), err)

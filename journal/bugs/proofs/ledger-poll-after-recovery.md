@@ -8,7 +8,7 @@
 
 **After a restart** the client remembers nothing, and a sound height looks just like one from the lost blocks. So it searches the heights between the recovery's cut and `FromHeight`, and refuses if it would skip an entry there. That alone would refuse each restart of a sound poller for ever. But the filter's `Since` applies to that search too, so a poller that gives its last entry's time is refused only for an entry that is later than that one, which it cannot have seen.
 
-At first any earlier entry of the same search spared a height that check, so one look at an old entry hid the loss, as an independent tester of the fix (a model) showed. Now only a height among those that the search has given is spared.
+At first any earlier entry of the same search spared a height that check, so one look at an old entry hid the loss, as an independent tester of the fix (a model) showed. Now only a height among those that the search has given is spared, and with `Since` only the one that follows them. So a poller that gives no time is not told if its own client has already read past its place.
 
 **Tests.** `TestAPollOfTheLedgerPassesNoEntryAtAHeightThatARecoveryUsedAgain` and `TestAPollerThatRestartsAcrossARecoveryPassesNoEntryOfTheLedger` fail without the fixes.
 
