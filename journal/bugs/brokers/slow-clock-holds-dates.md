@@ -14,10 +14,10 @@ Two more ways to an early date were closed with it, by reasoning alone. A broker
 
 **Rejected on paper.** To step to any f+1 calendars after an outage would let three machines that start with fast clocks misdate everything. To order nothing while calendars differ would let slow clocks stop payments. To refuse the cuts that fall among doubtful blocks could leave a day with no end.
 
-**What is open.** Dates still stay behind if over f clocks are slow or lying, or if all brokers restart and no more than half come back with right clocks. The second looks just like three fast clocks beside two right ones. An independent reviewer (a model) showed on paper that cuts among such blocks could be refused, which is untried.
+**What is open.** Dates still stay behind if over f clocks are slow or lying, or after an outage that at most f brokers last through, if no more than half of all are then up with right clocks. The second looks just like three fast clocks beside two right ones. An independent reviewer (a model) showed on paper that cuts among such blocks could be refused, which is untried.
 
 **Cost.** Reports have one more field. Across sites, an outage of 3 s that catches an eager block can cost a change of leader. Block time can now follow a fast clock if most of all brokers are fast or lying, and a fast one has just started and has yet to hear f+1 right ones.
 
-**Tests.** `TestAClockThatIsBehindTheLastBlockHoldsNoDateBack` failed before the fix, and `TestLiarsThatSeemBothBehindAndAheadCountOnce` guards it. `TestAfterAnOutageSlowClocksInABareQuorumHoldNoDateBack` failed before the second, by 9.5 s. `TestFourFastClocksOfSevenMoveNoDate` and `TestThreeBrokersThatComeBackWithFastClocksMoveNoDate` guard that. The marked `TestAfterAllRestartTwoSlowClocksInABareQuorumHoldNoDateBack` shows what is open.
+**Tests.** `TestAClockThatIsBehindTheLastBlockHoldsNoDateBack` failed before the fix, and `TestLiarsThatSeemBothBehindAndAheadCountOnce` guards it. `TestAfterAnOutageSlowClocksInABareQuorumHoldNoDateBack` failed before the second, by 9.5 s. `TestFourFastClocksOfSevenMoveNoDate` and `TestThreeBrokersThatComeBackWithFastClocksMoveNoDate` guard that. The marked `TestAfterMostRestartTwoSlowClocksInABareQuorumHoldNoDateBack` shows what is open.
 
 **Found by** an independent tester of the core (a model), on real processes. It is the second part of row B10 of the list of known faults.

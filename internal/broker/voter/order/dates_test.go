@@ -107,7 +107,9 @@ func TestThreeBrokersThatComeBackWithFastClocksMoveNoDate(t *testing.T) {
 }
 
 // They look like the two right clocks beside three fast ones.
-func TestAfterAllRestartTwoSlowClocksInABareQuorumHoldNoDateBack(t *testing.T) {
+func TestAfterMostRestartTwoSlowClocksInABareQuorumHoldNoDateBack(t *testing.T) {
 	known.Bug(t)
-	wantTrueDateAfterAnOutage(t, 0, 2)
+	for lasting := range 3 {
+		wantTrueDateAfterAnOutage(t, lasting, 2)
+	}
 }
