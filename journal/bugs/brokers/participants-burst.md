@@ -30,6 +30,6 @@ This is open. A participant that uses several relays has an allowance at each. `
 
 **Fix.** A relay paces a participant's bytes as it packs them, reads up to four times as many, and grants each producer at most a second of the allowance. A participant's producer that has left f+1 relays for silence then waits for as long as a round of turns takes.
 
-**Test.** `TestAParticipantsProducersTakeTurnsAtItsAllowance` failed before.
+**Test.** `TestAParticipantsProducersTakeTurnsAtItsAllowance` failed before. The tester's script passed three times of three, with no wait over 20 s.
 
 **Cost.** For 30 s after that, such a producer is slower to leave a frozen relay, by up to a quarter of a second for a usual batch at the default allowance.
