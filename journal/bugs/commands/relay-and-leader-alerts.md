@@ -1,0 +1,15 @@
+# One alert was missing, and another was false
+
+**How it showed.** A member with stores and no standalone relay failed `status --check`, but no alert fired. `TallylogLeaderFlapping` fired when a disk was replaced in a cluster whose term was over 20.
+
+**Causes.** Only the command looked at relays. A broker with an empty disk showed term 0, and then the cluster's.
+
+**Fixes.** Where members have stores, a broker's monitor also asks which relays are open, and counts those that are missing. `ProblemRelay` names the kind. `tallylog_term` is left out until the broker votes.
+
+**Tests.** `TestAMemberWithStoresAndNoRelayIsAProblemAtEveryBroker` and `TestABrokerShowsNoTermUntilItVotes`. Both of the tester's scripts pass.
+
+**Cost.** A member that runs stores without a relay on purpose now sets off `TallylogProblem`.
+
+**Two leads that were not followed.** `/ready` stayed 200 on a frozen disk, and `status` showed nothing for 20 s of a relay that was cut off from all brokers.
+
+**Found by** an independent tester of the operator's tools (a model), on real processes.
