@@ -76,7 +76,7 @@ var overloads = []overload{
 	{name: "BacklogThatOutgrowsSlowRounds", script: backlogOnEveryLane, rate: 8000, site: slowRounds},
 	// For each event, a store takes in 0.7 of its bytes. So its link can carry four times this rate, and twice the next.
 	{name: "WorstDay", script: worstDay, rate: 500, site: besideLiars(4<<10, 6<<20), slow: true, long: true},
-	{name: "PowerLoss", script: powerLoss, rate: 700, site: besideLiars(16<<10, 16<<20), slow: true},
+	{name: "PowerLoss", script: powerLoss, rate: 700, site: besideLiars(16<<10, 16<<20), slow: true, knownBug: "s-to-normal"},
 }
 
 // measure plays one seed, logs its figures, and fails for a broken promise.

@@ -11,7 +11,7 @@ Rows G6 and G7 have [a file of their own](floods-and-pauses.md). These are rows 
 
 G5's case of 20,000 producers was not run.
 
-T7's other two goals are now met, and checked. The longest stall of `GroupFarBehind` went from 2.13 to 1.60 s, and the recovery of `PowerLoss` from 10.23 to 9.68 s.
+Another of T7's goals is now met on its one seed, and checked: the longest stall of `GroupFarBehind` went from 2.13 to 1.60 s. The recovery of `PowerLoss` went from 10.23 to 9.68 s, but [that was chance](../brokers/slow-after-a-power-loss.md).
 
 **Found by** the models that reviewed the fifth release.
 
