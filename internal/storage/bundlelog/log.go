@@ -189,8 +189,8 @@ func (l *Log) Loosen(filed map[batch.Ref]Place) {
 	}
 }
 
-// Trim releases the segments that no loose bundle and no chapter above floor needs.
-// It does not block.
+// Trim releases the segments that no loose bundle and no chapter above floor needs. One with a damaged
+// bundle, which peers may need pieces of, stays until a later one expires. It does not block.
 func (l *Log) Trim(floor uint64) {
 	for step := range slices.Chunk(l.series.All(), lockedStep) {
 		l.mu.Lock()
@@ -201,6 +201,9 @@ func (l *Log) Trim(floor uint64) {
 			}
 			if u.lastHeight > 0 {
 				l.expired = max(l.expired, seg.Number)
+			}
+			if seg.Number > l.expired && l.hasRemains(seg.Number) {
+				continue
 			}
 			if u.loose == 0 {
 				delete(l.uses, seg.Number)

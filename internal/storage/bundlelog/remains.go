@@ -30,6 +30,15 @@ func (l *Log) noteRemains(seg segment.Segment, f disk.File, end, to int64) int64
 	}
 }
 
+func (l *Log) hasRemains(number uint64) bool {
+	for _, p := range l.remains {
+		if p.Segment == number {
+			return true
+		}
+	}
+	return false
+}
+
 // Remains returns where a loose bundle was found damaged, or the zero Place. It does not block.
 func (l *Log) Remains(ref batch.Ref) Place {
 	l.mu.Lock()

@@ -28,6 +28,8 @@ At first a damaged bundle counted as dead, so compaction could free it before th
 
 **Fix.** A start notes each damaged frame by its label and by its bytes' own hash, and writes after it. A broker whose execution has waited two seconds for a bundle asks every peer for its remains by that name, and splices them as above.
 
+That fix at first [missed a bundle that was alone in its file](../disks/damaged-bundle-released.md).
+
 **Tests.** `TestABundleThatIsInNoChapterYetIsSplicedToo`, which was marked, `TestSuchABundleOutlivesDamageToEachCopysLabel` and `TestSuchABundleIsSplicedFromStoresThatHaveEachStartedAlone`.
 
 **Cost.** A frame that a power loss tore keeps its space, and `inspect` names it until the next checkpoint. Bundles are spliced one at a time, a few seconds apart.

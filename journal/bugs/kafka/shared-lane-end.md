@@ -8,7 +8,7 @@ This is row K6 of the list of known faults. An independent reviewer of the journ
 
 **Only sarama shares now,** or a client that gives no name, as sarama can be set to. franz-go also asks on its heartbeats' connection, and `TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` failed before for it. Each of its questions takes a block.
 
-**What is open.** A sarama program that asks about many new lanes in turn looks like its library starting up. `TestEndsThatASaramaProgramAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` is marked, as is its twin for a client with no name.
+**What is open.** A sarama program that asks about many new lanes in turn looks like its library starting up. `TestEndsThatASaramaProgramAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` is marked, as is `TestEndsThatAClientWithNoNameAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged`.
 
 **A lead, on paper.** A true end takes a round trip to a quorum, and sarama has one question under way for each broker. If it were shown the gateway as many brokers, its questions would come side by side, and could share blocks. That would also spread its producers over many connections, whose order at a split goes by one. It was not built.
 
