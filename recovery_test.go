@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/tool/member"
@@ -331,6 +332,32 @@ func TestAPollerThatRestartsAcrossARecoveryPassesNoEntryOfTheLedger(t *testing.T
 		}
 		if entries, err := restartAt(first.Height+1, first.Time); err != nil || len(entries) != 1 {
 			t.Errorf("after a new entry, it gets %v and %v", entries, err)
+		}
+	})
+}
+
+// Its client cannot tell that those entries went to another part of the program.
+func TestARestartedPollerWithNoTimeIsToldOfALossThoughItsClientHasReadTheLedger(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		cluster, whole := oneLane(t, "kept"), tallylog.HistoryFilter{Group: tallytest.Group}
+		drain(t, cluster.Client(1), tallytest.Group, 1)
+		backup := recoverytest.BackUp(t, cluster)
+		time.Sleep(time.Minute)
+		backup.Send(tallytest.Topic, "lost")
+		drain(t, cluster.Client(1), tallytest.Group, 2)
+		before, err := collect(cluster.Client(0).Ledger(t.Context(), whole))
+		must(t, err)
+		backup.Recover()
+		for end := uint64(2); end <= 3; end++ {
+			backup.Send(tallytest.Topic, "new")
+			drain(t, cluster.Client(1), tallytest.Group, end)
+			time.Sleep(2 * time.Minute)
+		}
+		c, rest := cluster.Client(0), tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: before[len(before)-1].Height + 1}
+		must(t, errorOf(collect(c.Ledger(t.Context(), whole))))
+		if entries, err := collect(c.Ledger(t.Context(), rest)); !errors.Is(err, tallylog.ErrHistoryLost) {
+			t.Errorf("it gets %d of 2 new entries, and %v", len(entries), err)
 		}
 	})
 }

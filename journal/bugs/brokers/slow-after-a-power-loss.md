@@ -11,7 +11,7 @@ More seeds show that it had passed by chance, and that those fixes made no diffe
 | `a9b1581c`, before them | 9.45 | 10.79 | 11.78 | 10.65 | 9.39 | 10.11 | 11.08 |
 | After them | 10.47 | 9.92 | 11.70 | 11.26 | 9.14 | 10.13 | 11.32 |
 
-**The cause** of the remaining time is not traced. [Earlier fixes](burst-at-stores-feeds-itself.md) brought it down from 16.7 s. No further fix was tried.
+**The cause** of the remaining time is not traced. [Earlier fixes](burst-at-stores-feeds-itself.md) brought it down from 16.7 s. Nine variants of the second fix to dates were tried on seed 1, and gave 10.47 s or more. Nothing else was tried, and an independent checker (a model) objected to marking the goal without a real attempt.
 
 **Test.** `TestOverloadsMeetTheGoalsThatTheyAreKnownToMiss` checks the same goal with the same seed, and is marked. The case's other goals still bind, and one of them allows at most 15 s.
 

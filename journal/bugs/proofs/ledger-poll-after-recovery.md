@@ -15,3 +15,5 @@ At first any earlier entry of the same search spared a height that check, so one
 **Cost.** A lock for each entry. Two pollers with the same filter on one client count as one, so only the first to read again is sure to be told. On a cluster that was ever recovered, a new client's first poll takes one more search, and a sound poller that restarts is refused unless it gives `Since`.
 
 **Found by** an independent tester of the core (a model), by reading.
+
+`TestARestartedPollerWithNoTimeIsToldOfALossThoughItsClientHasReadTheLedger` is marked for the case that is still open.

@@ -8,7 +8,7 @@
 
 **Test.** `TestACommonOutlineHasNoLiarsHeightOnceEnoughOthersHaveAnswered` fails without the fix.
 
-**What is left.** If a liar is among the only f+1 that answer in time, its height stands, since the others may be the liars. The read then stops needlessly, and can be started again.
+**What is left.** If a liar is among the only f+1 that answer in time, its height stands, since the others may be the liars. The read then stops needlessly, and can be started again. `TestACommonOutlineHasNoLiarsHeightThoughFewAnswer` is marked.
 
 **Cost.** None.
 
