@@ -1,6 +1,6 @@
 # Where the manual promised less than the brief
 
-[The list of promises](promises.md) ends with twelve such places, as of the third release. This is how each stands under version 4 of the rules. The tests of open parts are [marked](../docs/testing.md#known-bugs), and the others pass.
+[The list of promises](promises.md) ends with twelve such places, as of the third release. This is how each stood at the fourth release. [The known issues](../README.md#known-issues) say what is open now.
 
 | # | The difference | State | Evidence or argument |
 |---|---|---|---|

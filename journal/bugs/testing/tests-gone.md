@@ -89,6 +89,11 @@ They held one gateway up inside the old appender, which is gone, so they cannot 
 | `AGroupBelowTheKeptStartHoldsOnlyWhatTooFewArchivesHave` | `UnderTheFifthRulesAGroupBelowTheKeptStartHoldsOnlyWhatTooFewArchivesHave`. It required a bug that the sixth rules fix |
 | `ALateGroupIsNamedWhateverItsStallAgeAndThoughItIsNotWatched` | `ALateGroupIsNamedFromItsStallAgeOnThoughItIsNotWatched`, since the console now judges as `status` does |
 | `PastItsSizeAStepWaitsForAllButFArchivesAndAtLeastOne` | `PastItsSizeAStepWaitsForAllButFArchivesAndForAnHonestOne`, which is stricter |
+| `OnlyDistanceOrALyingLeaderExcusesAnEarlyDate` | `OnlyALyingLeaderExcusesAnEarlyDate`, which is stricter |
+
+## Older names in the journal
+
+Some older bugs' files name tests that went before the fifth release, about 140 in all. Nearly all went when the gateway stopped remembering and guessing (`eb47632d`, `4db96d81` and `27c97547`), or when recovery was rebuilt on eras (`272e328b`, `2307988c` and `cb810274`). Only those that were marked are accounted for above. Nobody has matched the others to successors one by one.
 
 ## What the simulator's changes hide
 
