@@ -214,6 +214,25 @@ func TestAPlanGoesOnThoughALiarWithholdsItsSeal(t *testing.T) {
 	c.awaitProgress(10*time.Second, c.brokers[:6]...)
 }
 
+// To the others, broker 3 looks like a liar that withholds its seal. But it is honest, and alone has the lock of a decided block.
+func TestAPlanWaitsForTheSealOfABrokerThatIsHandedItLate(t *testing.T) {
+	t.Parallel()
+	c := running(t, 4, 1)
+	last := uint64(len(c.chain)) + 3
+	c.withhold(func(_, to wire.Seat, claim agree.Claim) bool {
+		return claim.Era == 0 && claim.Height >= last && (to == 2 || to == 3 && claim.Kind == agree.Accept)
+	})
+	c.await(time.Second, "the last block", func() bool { return len(c.chain) == int(last) })
+	c.loseDisks(c.brokers[:2]...)
+	plan := c.plan(c.brokers...)
+	c.apply(plan, c.brokers[:3]...)
+	c.RunFor(time.Minute)
+	c.offer(plan, c.brokers[3])
+	if c.awaitProgress(10*time.Second, c.brokers...); c.era().Last != last {
+		t.Errorf("the cut is at %d, and block %d was decided", c.era().Last, last)
+	}
+}
+
 // sealOf signs one in a liar's name.
 func (c *cluster) sealOf(plan *recovery.Plan, liar wire.Seat, seal *wire.EraSeal) *wire.Signed {
 	name := &identity.Era{ID: proof.Sum(proof.KindPlan, wire.Encode(plan.Statement))}
