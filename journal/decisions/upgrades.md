@@ -76,7 +76,7 @@ Only execution can sign a refusal, so there is no one place.
 
 - The client refuses a producer, a worker or a group with a start. It first makes an ordered read, since a cluster file names the rules of the founding for ever. I first meant to go by the rules that brokers name in their replies, but f liars and one that lags, or a quorum that is still replaying, could then have stopped a worker for good.
 - A relay turns producers away in the handshake, with the cause. That is no denial, so they try again, and go on after the vote.
-- A broker passes on no join. Consumers of the first three releases are told the cause by the feed. A worker of the fourth release on a cluster of older rules only waits, since nothing that it reads could carry the cause.
+- A broker passes on no join. Consumers of the first three releases are told the cause by the feed. A worker of the fourth release on a cluster of older rules is [told on the presence channel](../bugs/upgrades/fourth-release-worker-waits.md).
 
 A hostile broker or relay can still have work ordered, and the old rules then execute it as they always did.
 

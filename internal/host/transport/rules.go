@@ -87,6 +87,15 @@ func (ch Channel) CheckConns(open int) error {
 	return nil
 }
 
+// CheckRules returns an error if the channel's callers bring work that the rules in force do not take.
+// A broker that is behind turns no worker away, since it may have yet to learn of an upgrade.
+func (ch Channel) CheckRules(trust *identity.Trust) error {
+	if ch.Appends || ch.Joins && !trust.Behind.Load() {
+		return trust.TakesWork()
+	}
+	return nil
+}
+
 // Admit returns ErrDenied unless peer is in good standing and has one of the roles.
 func Admit(c *identity.Cluster, peer identity.Peer, roles identity.Roles, now time.Time) error {
 	if !peer.Roles.Has(roles) {

@@ -28,6 +28,8 @@ type Channel struct {
 	Idles bool
 	// Appends says that callers bring new events, so they are refused with the cause under retired rules.
 	Appends bool
+	// Joins says that callers are joining a group. They are refused likewise, and then give up.
+	Joins bool
 	// AtStores says that a member's stores answer it, if the member lists any.
 	AtStores bool
 	// Attended has a link to a seat reach a candidate or leaver too. The caller must not count its word.

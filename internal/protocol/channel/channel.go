@@ -42,6 +42,7 @@ var Members = transport.Channel{Name: "tallylog/members/2", Callers: identity.An
 // Presence carries wire.Heartbeat up and wire.PresenceUpdate down.
 var Presence = transport.Channel{
 	Name:    "tallylog/presence/2",
+	Joins:   true,
 	Callers: identity.Worker,
 	Server:  identity.Broker,
 	Up:      transport.Limits{Head: 64, Queue: 4 << 10},

@@ -1,17 +1,17 @@
-# A worker of the fourth release waits with no error under retired rules
+# A worker of the fourth release waited with no error under retired rules
 
-This is part of row R8 of the list of known faults, which came from [the journal](../../decisions/upgrades.md#retiring-the-first-three-rules). Later brokers pass on no join under the first three rules, and that worker does not look at the rules first. So it waits until the vote. `TestAWorkerThatJoinsUnderRetiredRulesIsToldWhyItWaits` is marked for it.
+This is part of row R8 of the list of known faults.
 
-## An argument that no fix can exist
+**How it showed.** On a cluster that followed version 3 of the rules, `consume --group` of d94c1eb printed nothing until it was killed.
 
-That program is released, so only what brokers send can change. It ends a join for three things alone.
+**Cause.** Later brokers [pass on no join](../../decisions/upgrades.md#retiring-the-first-three-rules) under the first three rules, and that worker does not look at the rules first.
 
-- **A refusal in a signed result.** Those rules accept the join, and must execute as they did.
-- **Word from f+1 brokers that the rules are too new for it.** That would be false, and would tell its user nothing of the vote.
-- **A quorum that refuses its certificate in the handshake.** The handshake does not say that the caller will join, so that would lock out every program with the certificate, including the readers that must still be served and the admin who is to vote.
+**Fix.** Only workers dial the presence channel, and that worker gives up once a quorum has refused it there for ten seconds. So brokers refuse that channel under retired rules, with the cause and the remedy. A broker that has yet to catch up only hangs up, since it may not know of an upgrade. On seven real brokers the worker then ended after 10.6 s with "run tallylog cluster upgrade". The same certificate still read and voted.
 
-To let the join through would bring back [the skipped events](../groups/group-start-moved.md) for which those rules were retired. Waiting loses nothing.
+**Wrong guesses.** It was argued that no fix could exist, since a refusal in the handshake would lock out all users of the certificate. That overlooked the presence channel. A first version admitted workers while the broker was behind, and one that connected then was never told.
 
-An independent reviewer (a model) broke this: on paper, the second answer does end the silent wait with an error about the rules, and brokers could log the true cause, so its wording is a trade-off and no impossibility. So it is open. That was not built, since the false answer would also end every read and vote of the same client.
+**Tests.** `TestAWorkerThatJoinsUnderRetiredRulesIsToldWhyItWaits` failed before. `TestABrokerThatIsBehindTurnsNoWorkerAwayForItsRules` has the exception.
+
+**Cost.** Such a worker used to go on after a vote for version 4. It must now be started again.
 
 **Found by** the model that retired the first three rules.

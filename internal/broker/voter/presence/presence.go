@@ -93,6 +93,10 @@ func (p *Presence) Executed(block *state.Executed) {
 }
 
 func (p *Presence) open(conn transport.Conn) transport.Handler {
+	if p.config.Trust.TakesWork() != nil { // the handshake gives the cause, once the broker has caught up
+		conn.Close()
+		return transport.Handler{}
+	}
 	c, meter := &caller{conn: conn}, p.meterOf(conn.Peer().Member)
 	p.callers = append(p.callers, c)
 	return meter.Handle(conn, heartbeatCost, transport.Handler{
