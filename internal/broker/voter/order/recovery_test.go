@@ -298,6 +298,17 @@ func TestASecondPlanAdoptsTheCutOfALockedOpeningAndIgnoresItsCertificate(t *test
 	}
 }
 
+// Brokers that have taken a plan resign in turn, as fast as their links allow.
+func TestTakingAPlanEarnsTheNextLeaderNoPatience(t *testing.T) {
+	t.Parallel()
+	c := running(t, 4, 1)
+	c.holdBack(agree.Write)
+	c.apply(c.plan(c.brokers...), c.brokers...)
+	c.RunFor(time.Second) // in which the new era's first term loses its votes
+	c.edit = nil
+	c.awaitProgress(10*time.Second, c.brokers...)
+}
+
 func TestASealOutlastsARestart(t *testing.T) {
 	t.Parallel()
 	c := running(t, 4, 1)
