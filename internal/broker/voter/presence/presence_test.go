@@ -39,6 +39,7 @@ func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
 	b := &broker{t: t, world: simhost.New(1), keys: identitytest.New(4, 1, edits...).Cheap()}
 	b.log = statetest.New(b.keys)
 	trust, credential := identity.NewTrust(b.keys.Cluster), b.keys.Credential(0, identity.Broker)
+	trust.OldestRules = identity.FirstRules
 	process := b.world.Machine(b.keys.Cluster.Member(0).Address).Start(trust, credential)
 	p := presence.New(presence.Config{
 		Loop: process.Loop, Network: process.Network, Trust: trust, Credential: credential, Log: process.Log,
