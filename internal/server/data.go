@@ -98,6 +98,9 @@ func withData(cfg *config.Broker, use func(*disk.Dir) error) error {
 	if err != nil {
 		return err
 	}
+	if err := dir.ActForOwner(); err != nil {
+		return errors.Join(err, dir.Close())
+	}
 	if !datadir.Labelled(dir) {
 		if err := cfg.CheckCluster(); err != nil {
 			return errors.Join(err, dir.Close())

@@ -18,7 +18,8 @@ var ErrLocked = errors.New("is in use by another process")
 type Dir struct {
 	path   string
 	folder *os.File
-	access int // with which files are opened
+	access int          // with which files are opened
+	heir   *unix.Stat_t // whose user and group get the new files, if not this process's
 }
 
 // OpenDir opens the folder at path, and makes it if it is missing.
@@ -41,7 +42,7 @@ func ShareDir(path string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Dir{path, folder, os.O_RDWR}, nil
+	return &Dir{path: path, folder: folder, access: os.O_RDWR}, nil
 }
 
 func openLocked(path string, access int) (*Dir, error) {
@@ -55,13 +56,25 @@ func openLocked(path string, access int) (*Dir, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("data folder %s %w", path, err), folder.Close())
 	}
-	return &Dir{path, folder, access}, nil
+	return &Dir{path: path, folder: folder, access: access}, nil
 }
 
 // Close releases the folder's lock.
 func (d *Dir) Close() error {
 	// Closing alone would leave the lock with any child that has been forked and has yet to exec.
 	return errors.Join(unix.Flock(int(d.folder.Fd()), unix.LOCK_UN), d.folder.Close())
+}
+
+// ActForOwner has root give the files that it makes to the folder's owner, who could not open them otherwise.
+func (d *Dir) ActForOwner() error {
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(d.folder.Fd()), &stat); err != nil {
+		return &os.PathError{Op: "stat", Path: d.path, Err: err}
+	}
+	if os.Geteuid() == 0 && stat.Uid != 0 {
+		d.heir = &stat
+	}
+	return nil
 }
 
 // Create implements FS.
@@ -84,6 +97,12 @@ func (d *Dir) open(name string, flags int, mode Mode) (File, error) {
 		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}
 	f := &file{os.NewFile(uintptr(fd), path), fd}
+	if d.heir != nil && flags&os.O_CREATE != 0 {
+		// A container's root may lack the power, and then keeps its files as any other user does.
+		if err := f.Chown(int(d.heir.Uid), int(d.heir.Gid)); err != nil && !errors.Is(err, os.ErrPermission) {
+			return nil, errors.Join(err, f.Close())
+		}
+	}
 	if err := f.setMode(mode); err != nil {
 		return nil, errors.Join(f.failed("set caching of", err), f.Close())
 	}
