@@ -101,6 +101,7 @@ func witnessesOf(base *control.State, all []*held) (witnesses []*datadir.View) {
 // doubtFolder says why a folder's latest blocks or checkpoint were of no use, unless the export has passed them.
 func (h *History) doubtFolder(f *datadir.View) {
 	if height := f.Latest().Height; !h.doubtRecoveries(f) && height > h.Height {
-		h.doubt("the folder of %s has a checkpoint of block %d that nothing proves: give the folders of more brokers", h.nameOf(f), height)
+		h.doubt("the folder of %s has a checkpoint of block %d that nothing proves: give the folders of more brokers "+
+			"or, if keys were replaced since and you trust this folder, a cluster file of its time", h.nameOf(f), height)
 	}
 }

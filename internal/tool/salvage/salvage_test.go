@@ -221,7 +221,7 @@ func TestAForgedFolderIsNotBelieved(t *testing.T) {
 	// A forger has other events under sound checksums and hashes, but not the others' signatures.
 	forged := other.without(other.disk(0), "votes")
 	values, doubts := s.export(forged, s.disk(1))
-	if !slices.Equal(values, s.values) || len(doubts) != 1 || !strings.Contains(doubts[0], "nothing proves") {
+	if !slices.Equal(values, s.values) || len(doubts) != 1 || !strings.Contains(doubts[0], "nothing proves") || !strings.Contains(doubts[0], "a cluster file of its time") {
 		t.Errorf("got %d events, not the %d that were appended, and the doubts %q", len(values), len(s.values), doubts)
 	}
 	if values, _ := s.export(forged); len(values) > 0 {
