@@ -34,7 +34,9 @@ This is row B5 of the list of known faults, which a model found by reading this 
 
 The brake may now last twice what a block takes, up to 2 s, and is let off by halves above 250 ms. A higher limit for all was not chosen: brokers that replay after a restart have a long backlog of cheap blocks, and would have held up the rest. A running average of the time between blocks failed, since it forgot the cost within each batch. `TestVeryDearBlocksDoNotOutrunExecutionEither` failed before. The cost is that more than f brokers with very slow execution or checkpoints slow agreement further.
 
-**Still open.** The brake charges nobody, so a member that makes blocks dear slows all. `TestTheMemberThatMakesBlocksDearPaysForThem` is marked. No fix was built, and two were weighed on paper.
+**Still open.** The brake charges nobody, so a member that makes blocks dear slows all. `TestTheMemberThatMakesBlocksDearPaysForThem` is marked.
+
+In an attempt, each broker charged a braked block's time to the members with requests in it, and queued no request of a member that owed over a second. With a charge of twice that time, the marked test passed. But a block's time does not say who caused it. With blocks that took 40 ms whatever they held, an honest member lost 158 of 291 requests, where it had lost none. With a charge of sixteen times it lost 274 of 289, and the marked test failed. So it was dropped. Two others were only weighed on paper.
 
 - Each broker could time a member's requests, and leave out those of one in debt. But a leader must order what any follower forwards, or be replaced, and a hostile member has a follower of its own.
 - A rule could give each member a rate of weight. But an honest Kafka gateway can fill its member's share of every block, so any rate that binds a hostile member would slow that too.

@@ -84,6 +84,6 @@ This concerns a group that a release with the third rules or earlier began at a 
 
 An independent reviewer (a model) broke this for the silence about a moved start: on paper, every group with a start from the old rules whose ledger cannot clear it could be refused until a vote confirms it, which costs sound groups one vote. So it is open. An independent reviewer (a model) tried new rules and refusal at replay for the old join and its skipped events, and found no fix.
 
-That refusal was weighed and not built. It would stop every old group with a start at the upgrade, nearly all of them sound, and bring no event back.
+In an attempt, the sixth rules refused each old group whose offsets were not its start, with no vote yet to confirm one. The marked test passed, but a sound group that had begun at offset 2 and stood at 4 was refused too. It was dropped, since it would stop every old group with a start at the upgrade, nearly all of them sound, and bring no event back.
 
 **Found by** the models that reviewed the third release.

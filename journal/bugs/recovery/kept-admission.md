@@ -14,6 +14,6 @@ A quorum voted for the admission, and its proof is in clients' files. Let more t
 
 A hostile candidate can fetch whatever a check asks for from a peer, or pass the check and then delete all. The others see the same as from an honest one, so they admit both or neither. It is one of the f, and a change of voters waits for a quorum's word, so f+1 honest ones have the history.
 
-An independent reviewer (a model) broke this: on paper, a plan that a quorum of both rosters signs could drop the newcomer wherever enough old voters remain, and a candidate could have to answer for events drawn at random, though nothing can make a hostile one keep them. So it is open. Neither was built. To drop the newcomer would break the promise that no recovery gives up a change of keys which its plan's file has.
+An independent reviewer (a model) broke this: on paper, a plan that a quorum of both rosters signs could drop the newcomer wherever enough old voters remain, and a candidate could have to answer for events drawn at random, though nothing can make a hostile one keep them. So it is open. The check of a candidate was not built. In an attempt at the other, an opening kept its backup's members whenever the plan had more, with no second quorum. The first marked test passed, but 58 of the 60 seeds of `TestAnyLifeLeavesAClusterThatCanBeExportedJoinedAndRecovered` failed, so it was dropped. To drop the newcomer would break the promise that no recovery gives up a change of keys which its plan's file has.
 
 **Found by** the model that wrote changes of voters.

@@ -18,4 +18,8 @@ Take four brokers. Brokers 0 and 1 have lost their disks, 2 has an intact one th
 
 An independent reviewer (a model) broke this: on paper, a broker could count as heard only once others hold its seal and all that its account claims, so that admins see a withholder as unheard before they sign, and a signed plan needs nothing more of it. So it is open. That was not built. A seal is final, so brokers could give none before a quorum of admins had signed, and it would still take two rounds of signatures.
 
+## An attempt that failed
+
+A sitting went on with a quorum's seals after waiting five seconds for the rest. The marked test then passed in the simulator. But with two of four disks lost, an honest broker that alone had a decided block's lock was handed the plan late, and the others forked at that height. So it was dropped. That run is kept as `TestAPlanWaitsForTheSealOfABrokerThatIsHandedItLate`.
+
 **Found by** the model that wrote eras.

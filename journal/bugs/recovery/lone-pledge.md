@@ -8,7 +8,14 @@ This is part of row R7 of the list of known faults. It is open, since its fix br
 
 **The attempt that failed.** A broker showed its seal to nobody until f others had taken the plan too. If it had shown it to nobody after 30 s, and the others still voted, it withdrew and rejoined. No fork came of that. But the manual promises that a broker which has taken a plan never votes in the old era, and an admin acts on each broker's answer to `recover apply`. An independent checker of the promises (a model) found that the sentence had been weakened to fit.
 
-**Not chosen.** The broker could hand its plan to the others, so that all open the era. They refuse a plan once they have executed a later request, since a hostile admin could otherwise stop a running cluster with an old one.
+**A second attempt that failed.** In a prototype, the broker kept its pledge and handed its plan to the others, so that all would open the era. The simulator held that back until they had gone on for five seconds.
+
+| The others | Beside an honest broker | Beside a liar that hands on the plan and no seal |
+|---|---|---|
+| Refuse a plan once they have executed a later request, as now | It still did not vote a minute later | The cluster went on |
+| Take it all the same | It voted again | The running cluster stopped |
+
+The first frees nobody who was cut off, and the second lets one member stop a cluster, so both were dropped.
 
 **Tests.** `TestABrokerThatAloneTookAPlanNeverVotesInTheOldEra` fails with the attempt. `TestBrokersThatAloneTookAPlanVoteAgainUnaided` is marked.
 

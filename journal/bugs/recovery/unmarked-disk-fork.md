@@ -107,6 +107,8 @@ This is row R3 of the list of known faults. The proof above covers refusing and 
 
 An independent reviewer (a model) broke this: on paper, the proof holds for its model, but a pod can keep the counter that it names in an object of its orchestrator, written before each vote, which costs only speed and availability. So it is open.
 
+In an attempt that needs no orchestrator, a restarted broker trusted its log only once every peer had answered. `TestAnUnmarkedOldDiskBesideTwoLiarsForksNothing` then passed. But two tests in which brokers restart while another is down made no progress, so it was dropped. The counter in an orchestrator was not built.
+
 ## Setup run again on a new machine
 
 With only the keys, `setup finish` makes an empty log with no evidence beside it. The first fix looked for the broker's earlier reports in the blocks that it fetched. That missed it beside two liars and two brokers that had no such block, and it marked a sound broker that first started late and took a checkpoint.

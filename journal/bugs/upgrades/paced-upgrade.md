@@ -17,7 +17,18 @@ others set a pace which it cannot keep.
 | 150 to 250 | All | At most 65, and then at most 15 |
 | 400 | All | 72 to 726, with no trend down |
 
-So there, neither a restart nor an upgrade is the cause. A quorum sets the pace, and nothing slows it for a broker that cannot keep it. `status` names that broker, and `safe-to-stop` refuses. To wait for it would let a liar that feigns slowness set the pace, so that was not built. `TestARestartedBrokerCatchesUpOnACoreThatHasLittleToSpare` passes, and `TestABrokerWhoseCoreIsTooSlowForTheOthersPaceIsNotLeftBehind` is marked.
+So there, neither a restart nor an upgrade is the cause. A quorum sets the pace, and nothing slows it for a broker that cannot keep it. `status` names that broker, and `safe-to-stop` refuses. `TestARestartedBrokerCatchesUpOnACoreThatHasLittleToSpare` passes, and `TestABrokerWhoseCoreIsTooSlowForTheOthersPaceIsNotLeftBehind` is marked.
+
+**An attempt that failed.** Followers braked whenever a connected peer was over five blocks behind. These runs are in the simulator, with the core that is 400 times slower.
+
+| Brake | The marked test | Mean wait of an append |
+|---|---|---|
+| None | Fails | 8 ms |
+| 24 ms, always on | Fails | 49 ms |
+| 250 ms | Passes | 313 ms |
+| 250 ms, always on, as beside a liar that says it is behind | Not run | 500 ms, even with no slow core |
+
+So one member could make every append sixty times slower, and a brake that is small enough to bear does not help. It was dropped.
 
 **Test.** `rolling-upgrade.txtar`.
 
