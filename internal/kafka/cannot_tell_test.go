@@ -273,3 +273,19 @@ func TestAProducerFromBeforeTheSixthRulesBeginsAPartitionWithBackdatedRecords(t 
 		wantCode(t, r.sendAs(appender.NewProducerID(7), 0, 0, 0, time.UnixMilli(10), "backdated"), nil)
 	})
 }
+
+// The other group's fetches look like a leap of this one's.
+func TestAGroupThatIsAheadCostsNoOtherGroupOfItsClientIDACommit(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 4)...)
+		r.propose(tallylog.CreateGroup(tallylog.GroupConfig{Name: "ahead", Topic: topic, Members: []string{"*"}}, []uint64{3}))
+		behind := r.join("same", group)
+		r.join("same", "ahead").one(3)
+		for offset := range int64(4) {
+			behind.one(offset)
+		}
+		wantCode(t, behind.commit(4), nil)
+	})
+}

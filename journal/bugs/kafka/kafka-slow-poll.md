@@ -10,6 +10,8 @@ This is row K10 of the list of known faults. An independent reviewer of the jour
 
 **What remains.** A consumer whose poll outlasts the stall age still loses its lane, as the group's setting asks, and has that poll's records repeated. `TestAConsumerWhosePollOutlastsTheStallAgeHasNoRecordRepeated` is marked. Commits every 5.2 s kept the lane in `TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline`.
 
+**An attempt that is unfinished.** Answers began at 16 records whenever a consumer's lanes changed, and doubled. The marked test then passed, and the two slow consumers handled 1,876 records to commit 1,500. It is not merged, since it changes every consumer's fetches, and neither all the gateway's tests nor a slow stock client were run with it.
+
 ## Before that
 
 **How it showed.** Two members each ran a kafka-python consumer with its defaults, on a backlog of 20,000 records that took 0.2 s each. In about seven minutes they handled 4,007 records of a topic with one lane, and committed 501. With eight lanes they handled 3,544 and committed 508.
