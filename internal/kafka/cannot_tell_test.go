@@ -289,3 +289,19 @@ func TestAGroupThatIsAheadCostsNoOtherGroupOfItsClientIDACommit(t *testing.T) {
 		wantCode(t, behind.commit(4), nil)
 	})
 }
+
+func TestARejectionStopsNoOtherGroupOfItsClientID(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 2)...)
+		r.propose(tallylog.CreateGroup(tallylog.GroupConfig{Name: "other", Topic: topic, Members: []string{"*"}}, []uint64{0}))
+		r.propose(tallylog.RejectEvent(group, tallylog.Position{}, "fraud"))
+		r.join("same", group)
+		eventually(t, "the group has passed it", func() bool { return r.group().Lanes[0].Committed == 1 })
+		other := r.join("same", "other")
+		records, code := other.fetch(0, 1, fetchWait)
+		wantCode(t, code, nil)
+		other.only(0, records)
+	})
+}
