@@ -28,8 +28,10 @@ const (
 	FifthRules Rules = 5
 	// SixthRules mend faults of the fifth that lie in execution.
 	SixthRules Rules = 6
+	// SeventhRules are not released yet.
+	SeventhRules Rules = 7
 	// NewestRules are the highest that this build has. A new cluster starts with them.
-	NewestRules = SixthRules
+	NewestRules = SeventhRules
 )
 
 // thirdRulesFields are those that requests gained with the third rules.
@@ -74,9 +76,14 @@ var sixthRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.Request.writer": true,
 }
 
+// seventhRulesFields are those that requests gained with the seventh rules.
+var seventhRulesFields = map[protoreflect.FullName]bool{}
+
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.
 func rulesNeeded(s *wire.SignedRequest) Rules {
 	switch {
+	case wire.DroppedWithout(seventhRulesFields, s.Body, (*wire.Request)(nil)):
+		return SeventhRules
 	case wire.DroppedWithout(sixthRulesFields, s.Body, (*wire.Request)(nil)):
 		return SixthRules
 	case wire.DroppedWithout(fifthRulesFields, s.Body, (*wire.Request)(nil)):
