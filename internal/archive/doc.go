@@ -9,8 +9,8 @@
 //
 // # Objects
 //
-// Each topic has these objects under its name, and _topics lists those names. The messages are in
-// archive.proto. An archiver signs as in the first era, whichever it is in.
+// Each topic has these objects under its name, and _topics lists those names once their heads are stored.
+// The messages are in archive.proto. An archiver signs as in the first era, whichever it is in.
 //
 //	head                    a signed ArchiveHead of format 1
 //	head-spare              a copy of it, once it could not be made again

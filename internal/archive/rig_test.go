@@ -98,6 +98,17 @@ func (m *memory) List(_ context.Context, folder string, visit func(string) bool)
 	return nil
 }
 
+func (m *memory) Folders(context.Context) (folders []string, _ error) {
+	m.Lock()
+	defer m.Unlock()
+	for name := range m.objects {
+		if top, _, ok := strings.Cut(name, "/"); ok {
+			folders = append(folders, top)
+		}
+	}
+	return union(folders), nil
+}
+
 func (m *memory) Sync(context.Context) error {
 	m.Lock()
 	defer m.Unlock()

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -87,7 +86,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 	var started []string
 	warn := sync.OnceFunc(func() { a.Log.WarnContext(ctx, errUnlisted.Error()) })
 	err := a.persist(ctx, "the list of topics", func() (outcome, error) {
-		names, err := a.topics(ctx)
+		names, err := a.topics(ctx, len(started) == 0)
 		for _, name := range names {
 			if !slices.Contains(started, name) {
 				started = append(started, name)
@@ -113,14 +112,20 @@ func (a *Archiver) Run(ctx context.Context) error {
 
 var errUnlisted = errors.New("no topic lists this member's archive: see tallylog topic update --archives")
 
-// topics returns those that list the member, and those whose heads it must keep up.
-func (a *Archiver) topics(ctx context.Context) (names []string, _ error) {
+// topics returns those that list the member, and those whose heads it must keep up. At first it also looks for heads that the bucket's list lacks.
+func (a *Archiver) topics(ctx context.Context, first bool) (names []string, _ error) {
 	c, err := a.Source.Cluster(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if names, err = listedTopics(ctx, a.Bucket); err != nil && !isFault(err) {
 		return nil, err
+	}
+	if first {
+		more, err := headedBeyond(ctx, a.Bucket, names)
+		if names = append(names, more...); err != nil {
+			return nil, err
+		}
 	}
 	names = names[:min(len(names), 2*identity.MaxTopics)] // recoveries may have given some up
 	for _, t := range c.Config.Topics {
@@ -179,15 +184,6 @@ func sleep(ctx context.Context, d time.Duration) error {
 	case <-time.After(d):
 	}
 	return ctx.Err()
-}
-
-// list adds topics to the bucket's list. One that a race leaves out comes back with its next head.
-func list(ctx context.Context, b bucket.Bucket, more ...string) error {
-	old, err := listedTopics(ctx, b)
-	if names := union(old, more); isFault(err) || err == nil && !slices.Equal(names, old) {
-		return b.Put(ctx, topicsObject, []byte(strings.Join(names, "\n")+"\n"))
-	}
-	return err
 }
 
 func (a *Archiver) withHeads(more ...string) []string {

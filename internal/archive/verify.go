@@ -8,7 +8,6 @@ import (
 	"hash/maphash"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
@@ -16,56 +15,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
 )
-
-// topicsObject has a line for each topic. No topic's name starts so.
-const topicsObject = "_topics"
-
-// listedTopics returns what the bucket says, which only the heads can bear out.
-func listedTopics(ctx context.Context, b bucket.Bucket) ([]string, error) {
-	list, err := b.Get(ctx, topicsObject, 0, identity.MaxTopics<<8)
-	names := slices.DeleteFunc(strings.Fields(string(list)), func(name string) bool { return identity.CheckName("topic", name) != nil })
-	if err == nil && string(list) != strings.Join(names, "\n")+"\n" {
-		err = fmt.Errorf("%s: %w", topicsObject, ErrChanged)
-	}
-	return names, err
-}
-
-// openAll opens the topics that the bucket lists, that any of their heads does, or that the cluster file has a head's member archive.
-// One that a recovery has given up comes with no steps.
-func openAll(ctx context.Context, b bucket.Bucket, chain *identity.Chain) (topics []*Topic, faults []error) {
-	names, err := listedTopics(ctx, b)
-	if err != nil {
-		faults = append(faults, fmt.Errorf("this is no whole archive: %w", err))
-	}
-	expect := func(member func(uint32) bool, more ...string) {
-		for _, config := range chain.Cluster().Config.Topics {
-			if !config.Deleted && slices.ContainsFunc(identity.ArchivesOf(config), member) {
-				more = append(more, config.Name)
-			}
-		}
-		for _, name := range more {
-			if !slices.Contains(names, name) {
-				names = append(names, name)
-			}
-		}
-	}
-	expect(func(uint32) bool { return isFault(err) })
-	for opened := 0; opened < len(names); { // which grow meanwhile
-		t, signed, err := readHead(ctx, folder{b, names[opened]}, chain)
-		if err == nil {
-			if err = t.current(signed); errors.Is(err, errGivenUp) {
-				t.First, err = t.End, nil
-			}
-		}
-		if opened++; err != nil {
-			faults = append(faults, err)
-		} else {
-			topics = append(topics, t)
-			expect(func(m uint32) bool { return wire.MemberID(m) == t.Member }, slices.Clip(t.head.Topics)...)
-		}
-	}
-	return topics, faults
-}
 
 var errLateStart = errors.New("the steps before it are missing")
 

@@ -38,6 +38,8 @@ type Bucket interface {
 	Delete(ctx context.Context, name string) error
 	// List calls visit with the name of each object below a folder, in any order and perhaps twice, until that returns false.
 	List(ctx context.Context, folder string, visit func(name string) bool) error
+	// Folders returns the names of the folders at the top, in any order.
+	Folders(ctx context.Context) ([]string, error)
 	// Sync makes durable the objects that no Put has: those of a writer that was killed, or of a folder that was moved.
 	Sync(ctx context.Context) error
 }

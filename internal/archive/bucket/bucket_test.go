@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -66,6 +67,13 @@ func checkContract(t *testing.T, b bucket.Bucket) {
 		if err := b.List(ctx, folder, func(name string) bool { got += name; return true }); err != nil || got != want {
 			t.Errorf("%s has %q: %v", folder, got, err)
 		}
+	}
+
+	if err := b.Put(ctx, "_topics", []byte("x")); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := b.Folders(ctx); err != nil || !slices.Equal(slices.DeleteFunc(got, func(name string) bool { return name == "_unfinished" }), []string{"payments"}) {
+		t.Errorf("its folders are %q: %v", got, err)
 	}
 
 	var writers sync.WaitGroup

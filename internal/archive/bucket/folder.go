@@ -118,6 +118,22 @@ func (f folder) List(ctx context.Context, below string, visit func(string) bool)
 	})
 }
 
+func (f folder) Folders(ctx context.Context) (names []string, _ error) {
+	err := f.at(ctx, ".", func(path string) error {
+		entries, err := os.ReadDir(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		for _, e := range entries {
+			if info, err := os.Stat(filepath.Join(path, e.Name())); err == nil && info.IsDir() { // it may be a link to one
+				names = append(names, e.Name())
+			}
+		}
+		return err
+	})
+	return names, err
+}
+
 func (f folder) Sync(ctx context.Context) error {
 	return f.at(ctx, ".", func(path string) error {
 		dir, err := os.Open(path)

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -143,9 +144,25 @@ func (b *s3) Delete(ctx context.Context, name string) error {
 }
 
 func (b *s3) List(ctx context.Context, folder string, visit func(string) bool) error {
+	return b.list(ctx, folder, true, func(name string) bool { return visit(folder + "/" + name) })
+}
+
+func (b *s3) Folders(ctx context.Context) (names []string, _ error) {
+	err := b.list(ctx, ".", false, func(name string) bool {
+		if name, ok := strings.CutSuffix(name, "/"); ok {
+			names = append(names, name)
+		}
+		return true
+	})
+	return slices.Compact(slices.Sorted(slices.Values(names))), err
+}
+
+// list gives names within a folder. Unless it is deep, it gives each inner folder's, with a slash, in place of its objects'.
+func (b *s3) list(ctx context.Context, folder string, deep bool, visit func(string) bool) error {
 	return b.retry(ctx, folder, func(ctx context.Context, key string, w *watchdog) error {
-		for o := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: key + "/", Recursive: true}) {
-			if w.timer.Reset(w.patience); o.Err != nil || !visit(folder+strings.TrimPrefix(o.Key, key)) {
+		prefix := strings.TrimPrefix(key+"/", "./")
+		for o := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: deep}) {
+			if w.timer.Reset(w.patience); o.Err != nil || !visit(strings.TrimPrefix(o.Key, prefix)) {
 				return o.Err
 			}
 		}

@@ -15,6 +15,9 @@ func TestTheContractHoldsInSeaweedFS(t *testing.T) {
 	access, stop := buckettest.Seaweed(t)
 	b := open(t, buckettest.URL, access)
 	checkContract(t, b)
+	if got, err := open(t, "s3://bank-0", access).Folders(t.Context()); err != nil || len(got) != 1 || got[0] != "log" {
+		t.Errorf("with no prefix, its folders are %q: %v", got, err)
+	}
 
 	if _, err := open(t, "s3://misspelt/log", access).Get(t.Context(), "head", 0, 1); !errors.Is(err, bucket.ErrRefused) {
 		t.Errorf("a bucket that does not exist gave %v", err)

@@ -1,0 +1,70 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/archive/bucket"
+)
+
+// wantAllListed has writers that share nothing but the bucket add a topic each.
+func wantAllListed(t *testing.T, b bucket.Bucket) {
+	var writers sync.WaitGroup
+	var want []string
+	for i := range 10 {
+		name := fmt.Sprint("topic-", i)
+		want = append(want, name)
+		writers.Go(func() {
+			if err := list(t.Context(), b, name); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+	if got, err := listedTopics(t.Context(), b); err != nil || !slices.Equal(got, want) {
+		t.Errorf("the list has %v: %v", got, err)
+	}
+}
+
+func TestTopicsThatAreListedAtOnceAllStay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newMemory()
+		b.delay = 30 * time.Millisecond // so all read before any writes
+		wantAllListed(t, b)
+	})
+	b, err := bucket.Open(t.TempDir(), bucket.Access{})
+	must(t, err)
+	wantAllListed(t, b)
+}
+
+// getOnly is a bucket as a key sees it that may not list.
+type getOnly struct{ *memory }
+
+func (getOnly) Folders(context.Context) ([]string, error) { return nil, bucket.ErrRefused }
+
+func TestAKeyThatMayNotListGoesByTheList(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(2)
+		b, to := getOnly{newMemory()}, newMemory()
+		must(c, c.archiver(b, 0).Run(c.Context()))
+		must(c, errors.Join(c.verify(b), c.copy(b, to)))
+		c.wantWhole(to, 0)
+	})
+}
+
+func TestOnlyAFolderWithAHeadThatMayBeItsOwnIsATopic(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(1)
+		b := c.archive(newMemory())
+		b.objects["set-aside/head"], b.objects["notes/readme"] = b.objects[topic+"/head"], []byte("text")
+		c.wantWhole(c.archive(b), 0)
+		b.objects["refunds/head"] = []byte("damaged")
+		wantError(c, c.verify(b), "refunds/head")
+	})
+}
