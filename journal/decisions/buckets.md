@@ -1,6 +1,6 @@
 # What the archive assumes of a bucket
 
-An archive needs only to put an object, read a range of one, and delete one. It lists only to judge a target with no head, and to find stray pieces of backups. So a folder can stand in for S3.
+An archive needs only to put an object, read a range of one, and delete one. It lists only to judge a target with no head, and to find stray objects and topics that its list lacks. So a folder can stand in for S3.
 
 ## The client
 
