@@ -61,24 +61,45 @@ func (o *Order) compareClocks(r *control.Report) {
 	o.time.ahead.Store(quorum.Median(identity.Counted(o.seating, o.time.behind[:o.seating.Seats()])))
 }
 
-// weighCalendar judges a reading that is well past block time, as after an outage. It has heard enough once a quorum have
-// shown theirs. It is sure if most of all brokers' have reached it, and those behind could all be liars.
-func (o *Order) weighCalendar(calendar int64) (heard, sure bool) {
-	cluster := o.state.Cluster()
-	if cluster.Rules() < identity.SixthRules || calendar-o.state.Time() <= clockMargin {
-		return true, false
+// verdict is what a broker makes of block time, by the calendars that it has heard.
+type verdict int
+
+const (
+	// stands means that block time is near this broker's calendar, or that a right one does not show it to be behind.
+	stands verdict = iota
+	// mustRise means that this broker is sure that block time is behind, and its report says so.
+	mustRise
+	// inDoubt means that this broker could help to order a bundle, and not to date it. It must wait for more calendars.
+	inDoubt
+)
+
+// weighCalendar judges block time by a reading, which after an outage is well past it. A calendar that has reached the
+// reading backs it. One that has not, or is near block time, speaks against it, and f of those may be wrong or lying.
+func (o *Order) weighCalendar(calendar int64) verdict {
+	cluster, near := o.state.Cluster(), o.state.Time()+clockMargin
+	if cluster.Rules() < identity.SixthRules || calendar <= near {
+		return stands
 	}
-	reached, behind := 1, 0
+	reached, behind, content := 1, 0, 0
 	for _, p := range o.voters {
-		switch theirs := o.time.atStart[p.id]; {
-		case p.id == o.self || theirs == 0:
-		case theirs > calendar-int64(o.uptime())-clockMargin:
-			reached++
-		default:
+		switch theirs := o.time.atStart[p.id] + int64(o.uptime()); {
+		case p.id == o.self || o.time.atStart[p.id] == 0:
+		case theirs <= calendar-clockMargin:
 			behind++
+		case theirs <= near:
+			content++
+			fallthrough
+		default:
+			reached++
 		}
 	}
-	return reached+behind >= cluster.Quorum(), 2*reached > len(o.voters) && behind <= cluster.Faulty()
+	switch {
+	case 2*reached > len(o.voters) && behind <= cluster.Faulty():
+		return mustRise
+	case behind+content > cluster.Faulty():
+		return stands
+	}
+	return inDoubt
 }
 
 // ClockAhead is how far this broker's calendar is ahead of the middle one of all brokers.

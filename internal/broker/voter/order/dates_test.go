@@ -3,8 +3,6 @@ package order_test
 import (
 	"testing"
 	"time"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // A leader whose clock is fast stands for one that lies about it.
@@ -106,10 +104,64 @@ func TestThreeBrokersThatComeBackWithFastClocksMoveNoDate(t *testing.T) {
 	}
 }
 
-// They look like the two right clocks beside three fast ones.
-func TestAfterMostRestartTwoSlowClocksInABareQuorumHoldNoDateBack(t *testing.T) {
-	known.Bug(t)
-	for lasting := range 3 {
-		wantTrueDateAfterAnOutage(t, lasting, 2)
+// bareQuorumInDoubt has three right clocks beside two slow ones after an outage. They look like three fast clocks beside two right ones.
+func bareQuorumInDoubt(c *cluster, lasting int) {
+	c.openStream()
+	for _, b := range c.brokers[lasting:] {
+		b.process.Kill()
 	}
+	c.RunFor(20 * time.Second)
+	c.brokers[3].Skew, c.brokers[4].Skew = -10*time.Second, -10*time.Second
+	c.start(c.brokers[lasting:5]...)
+}
+
+func TestAfterMostRestartTwoSlowClocksInABareQuorumHoldNoDateBack(t *testing.T) {
+	t.Parallel()
+	cures := map[string]func(*cluster){
+		"a sixth broker":       func(c *cluster) { c.start(c.brokers[5]) },
+		"a clock that is true": func(c *cluster) { c.brokers[4].Skew = 0 },
+	}
+	for name, cure := range cures {
+		for lasting := range 3 {
+			c := running(t, 7, 1)
+			bareQuorumInDoubt(c, lasting)
+			arrived := c.Now()
+			c.hold(0, c.brokers[:5]...)
+			c.RunFor(5 * time.Second)
+			c.awaitProgress(10*time.Second, c.brokers[:5]...) // requests go on meanwhile
+			if c.bundles > 0 {
+				t.Fatalf("with %d lasting, a bundle was ordered while block time was %v behind", lasting, c.Now().Sub(time.Unix(0, c.tip.Time)))
+			}
+			cure(c)
+			c.await(10*time.Second, "the bundle, after "+name, func() bool { return c.bundles > 0 })
+			if date := time.Unix(0, c.tip.Time); date.Before(arrived) || date.After(c.Now()) {
+				t.Errorf("after %s, a bundle was dated %v after its arrival", name, date.Sub(arrived))
+			}
+		}
+	}
+}
+
+func TestWrongClocksStopNoBundleWhileBlockTimeIsRight(t *testing.T) {
+	t.Parallel()
+	for _, skews := range [][2]time.Duration{{time.Hour, time.Hour}, {-time.Hour, -time.Hour}, {time.Hour, -time.Hour}, {1100 * time.Millisecond, 300 * time.Millisecond}} {
+		c := running(t, 7, 1)
+		c.openStream()
+		c.brokers[5].process.Kill()
+		c.brokers[6].process.Kill()
+		c.brokers[3].Skew, c.brokers[4].Skew = skews[0], skews[1]
+		c.RunFor(3 * time.Second)
+		c.hold(0, c.brokers[:5]...)
+		c.await(time.Second, "the bundle", func() bool { return c.bundles > 0 })
+	}
+}
+
+// Every calendar that a broker hears is then over a second behind its own.
+func TestSlowLinksAreNotTakenForWrongClocks(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	c.openStream()
+	c.Latency.Min, c.Latency.Max = 1200*time.Millisecond, 1300*time.Millisecond
+	c.RunFor(30 * time.Second)
+	c.hold(0, c.brokers...)
+	c.await(2*time.Minute, "the bundle", func() bool { return c.bundles > 0 })
 }

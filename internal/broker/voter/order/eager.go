@@ -69,7 +69,7 @@ func (o *Order) eagerHoldings() []*wire.Holding {
 // lacks returns the eager bundles of a block that are not synced here, or all until its date, and has the core told when they are held.
 func (o *Order) lacks(b *agree.Block) agree.Bits {
 	calendar, all := wire.Time(o.cfg.Loop.Wall()), agree.Bits(1)<<len(controlBlock(b).Eager)-1
-	if _, sure := o.weighCalendar(calendar - int64(farAhead)); sure { // reports from before an outage may date the block
+	if o.weighCalendar(calendar-int64(farAhead)) != stands { // reports from before an outage may date the block
 		return all
 	}
 	if wait := time.Duration(controlBlock(b).EagerDate(o.state.Cluster()) - calendar); wait > 0 && wait < farAhead {
