@@ -28,7 +28,7 @@ func (s *Report) clockAhead() time.Duration {
 	return MiddleClock(ahead, s.Quorum)
 }
 
-// judgeClocks names wrong clocks. They leave a broker sound: no promise depends on one.
+// judgeClocks names wrong clocks. They leave a broker sound, since it still votes.
 func (s *Report) judgeClocks() {
 	middle, early := s.clockAhead(), 0
 	var answered []Broker
@@ -51,10 +51,15 @@ func (s *Report) judgeClocks() {
 	if early >= s.witnesses {
 		s.complain(ProblemClock, "", "block time is ahead of the brokers' clocks: it comes back once %d of them agree, or under the first rules after tallylog cluster upgrade", s.Quorum)
 	}
+	agreeing := len(answered)
 	for _, b := range answered {
 		if ahead := time.Duration(b.ClockAhead) - middle; ahead.Abs()-time.Duration(b.RoundTrip)/2 > maxSkew {
 			s.complain(ProblemClock, b.Member, "its clock is %s the brokers' middle clock: run NTP", offBy(ahead))
+			agreeing--
 		}
+	}
+	if voters := s.Quorum + s.Faulty; agreeing < len(answered) && 2*agreeing <= voters {
+		s.complain(ProblemClock, "", "only %d of %d brokers are up with clocks that agree, so after an outage appends wait: run NTP, or start another broker", agreeing, voters)
 	}
 }
 

@@ -236,3 +236,19 @@ func TestTheRulesAreThoseThatBrokersFollow(t *testing.T) {
 		t.Errorf("the rules are %d, and the advice is %q", s.Rules, s.rulesAdvice())
 	}
 }
+
+func TestStatusSaysWhenWrongClocksCanKeepAppendsWaiting(t *testing.T) {
+	all := healthyAnswers()
+	for _, b := range all[2:4] {
+		b.Clock, b.ClockAhead = b.Clock-int64(time.Minute), -int64(time.Minute)
+	}
+	for i, want := range [][]string{
+		{"clock 2", "clock 3", "down 0"},
+		{"clock", "clock 2", "clock 3", "down 0", "down 1"},
+	} {
+		all[i] = &wire.BrokerStatus{}
+		if got := slices.Sorted(slices.Values(problemsOf(all.judged(), 7))); !slices.Equal(got, want) {
+			t.Errorf("with %d down, the problems are %v", i+1, got)
+		}
+	}
+}

@@ -8,7 +8,7 @@
 
 **What did not work.** The lead was first 5 s. An independent tester showed that three fast clocks of seven then dated every event 3.9 s late.
 
-**What is open.** If block time is over a second behind, events are dated early until it is corrected. That takes [several slow or lying clocks](slow-clock-holds-dates.md).
+**What is open.** If block time is over a second behind, events are dated early until it is corrected. That takes [more than f slow or lying clocks](slow-clock-holds-dates.md).
 
 **Across sites** that fix did not hold at all, since an eager bundle is ordered by reports that may be older than it. An audit found an event dated 2 ms early. Only the leader's report is sure to be later than such a bundle, so it now dates the block, within the same second. That alone would let a liar date events after their acknowledgement. So a follower says that it lacks the eager bundles until its own calendar has reached the leader's. A leader whose calendar is over about 100 ms from a quorum's proposes none.
 

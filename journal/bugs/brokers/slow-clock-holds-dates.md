@@ -14,10 +14,14 @@ Two more ways to an early date were closed with it, by reasoning alone. A broker
 
 **Rejected on paper.** To step to any f+1 calendars after an outage would let three machines that start with fast clocks misdate everything. To order nothing while calendars differ would let slow clocks stop payments. To refuse the cuts that fall among doubtful blocks could leave a day with no end.
 
-**What is open.** Dates still stay behind if over f clocks are slow or lying, or after an outage that at most f brokers last through, if no more than half of all are then up with right clocks. The second looks just like three fast clocks beside two right ones. An independent reviewer (a model) showed on paper that cuts among such blocks could be refused, which is untried.
+**A third fix.** Dates still stayed 10 s behind when three right clocks came back beside two slow ones, which looks just like three fast clocks beside two right ones. So the brokers now wait. One whose calendar is past block time reports no bundles unless it is sure, or more than f calendars speak against its own by being behind it or near block time. This replaces the wait for a quorum's calendars, and holds for eager bundles too. A quorum's reports include those of f+1 honest brokers with right clocks. No f calendars can speak against those, so all of them are sure, and the block that orders the bundle also steps.
+
+That is the option that was rejected above, cut down to where nothing else can tell. With a bare quorum, wrong clocks now stop appends after an outage until a sixth broker returns or a clock is set right, and `status` says so. Requests go on. A rule that looked only at block time would have stopped appends for good on links that take over a second, where every calendar seems behind one's own and ahead of block time. So those count against a broker's own too.
+
+**What is left.** More than f clocks that are slow or lying can still hold dates back, which is outside the assumptions.
 
 **Cost.** Reports have one more field. Across sites, an outage of 3 s that catches an eager block can cost a change of leader. Block time can now follow a fast clock if most of all brokers are fast or lying, and a fast one has just started and has yet to hear f+1 right ones.
 
-**Tests.** `TestAClockThatIsBehindTheLastBlockHoldsNoDateBack` failed before the fix, and `TestLiarsThatSeemBothBehindAndAheadCountOnce` guards it. `TestAfterAnOutageSlowClocksInABareQuorumHoldNoDateBack` failed before the second, by 9.5 s. `TestFourFastClocksOfSevenMoveNoDate` and `TestThreeBrokersThatComeBackWithFastClocksMoveNoDate` guard that. The marked `TestAfterMostRestartTwoSlowClocksInABareQuorumHoldNoDateBack` shows what is open.
+**Tests.** `TestAClockThatIsBehindTheLastBlockHoldsNoDateBack` failed before the fix, and `TestLiarsThatSeemBothBehindAndAheadCountOnce` guards it. `TestAfterAnOutageSlowClocksInABareQuorumHoldNoDateBack` failed before the second, by 9.5 s. `TestFourFastClocksOfSevenMoveNoDate` and `TestThreeBrokersThatComeBackWithFastClocksMoveNoDate` guard that. `TestAfterMostRestartTwoSlowClocksInABareQuorumHoldNoDateBack` failed before the third. It used to ask for a true date from the bare quorum, and now asks for no bundle until the doubt ends, and a true date then. `TestWrongClocksStopNoBundleWhileBlockTimeIsRight` and `TestSlowLinksAreNotTakenForWrongClocks` guard that.
 
 **Found by** an independent tester of the core (a model), on real processes. It is the second part of row B10 of the list of known faults.
