@@ -45,6 +45,7 @@ type site struct {
 	sharedCores int           // for all processes together
 	brokerCores int           // for each broker and store, while clients have no limit
 	brokerLink  int           // bytes a second
+	slowerDisks time.Duration // than a server's, at each store, if they take any time
 }
 
 // load offers events at a rate that a case may change, and notes what becomes of them.
@@ -129,6 +130,9 @@ func (l *load) build() {
 		if l.brokerLink > 0 {
 			b.Link = &simhost.Link{BytesPerSecond: l.brokerLink}
 		}
+		if l.slowerDisks > 0 && b != b.of.server {
+			b.Drive = simhost.ServerDrive(l.slowerDisks)
+		}
 	}
 	for i := range l.relays * members {
 		l.addClient(relayAddress(i), i, identity.Relay, startRelay)
@@ -156,11 +160,15 @@ func (l *load) addClient(name string, index int, roles identity.Roles, program f
 func (l *load) addGroup(name string, workers int) *consumers {
 	g := &consumers{name: name, next: make([]uint64, l.lanes), granted: make([]time.Duration, l.lanes), harmedTo: make([]time.Duration, l.lanes)}
 	l.groups = append(l.groups, g)
+	l.addWorkers(g, workers)
+	return g
+}
+
+func (l *load) addWorkers(g *consumers, workers int) {
 	honest := slices.DeleteFunc(slices.Clone(l.brokers), func(b *brokerNode) bool { return b.character == lying })
 	for i := range workers {
 		l.addWorker(g, wire.MemberID(honest[i%len(honest)].id), 0)
 	}
-	return g
 }
 
 // addWorker adds a healthy worker, or else a rogue that takes so long for each event.

@@ -29,6 +29,7 @@ type Disk struct {
 	syncFuse  int   // syncs left until one fails; 0 for never
 	changes   int
 	syncCount int
+	transfers transfers
 }
 
 type folder map[string]*inode

@@ -132,6 +132,7 @@ func (m *image) apply(e edit) {
 type inode struct {
 	live, durable image
 	edits         []edit
+	lastRead      pageRange
 }
 
 func (n *inode) edit(e edit) {

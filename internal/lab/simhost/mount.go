@@ -173,10 +173,11 @@ func (f *file) fits(d *Disk, size int64) bool {
 }
 
 func (f *file) ReadAt(b []byte, offset int64) (n int, err error) {
-	err = f.mount.look("read", f.name, f.open(func(*Disk) error {
+	err = f.mount.look("read", f.name, f.open(func(d *Disk) error {
 		if !f.allows(b, offset) {
 			return syscall.EINVAL
 		}
+		d.transfers.noteRead(f.inode, pagesOf(offset, len(b)))
 		if f.mode == disk.Stored {
 			n = f.inode.durable.read(b, offset)
 		} else {
@@ -199,6 +200,8 @@ func (f *file) WriteAt(b []byte, offset int64) (n int, err error) {
 			return syscall.ENOSPC
 		}
 		f.inode.write(b, offset)
+		written := pagesOf(offset, len(b))
+		d.transfers.writtenPages += written.end - written.first
 		n = len(b)
 		return nil
 	}))
