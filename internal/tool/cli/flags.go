@@ -40,11 +40,44 @@ func given[T any](cmd *cobra.Command, flag string, to *T, value T) {
 // mayBeEmpty annotates a flag whose help gives the empty value a meaning.
 const mayBeEmpty = "may-be-empty"
 
-// refuseEmptyFlags keeps an unset shell variable, as in --group "$GROUP", from passing
-// for a flag that was left out.
-func refuseEmptyFlags(cmd *cobra.Command, _ []string) (err error) {
+// single is the value of a flag that takes one. It notes each that it is given, since the library keeps only the last.
+// It cannot refuse the second itself, since completion parses a line twice.
+type single struct {
+	pflag.Value
+	texts []string
+}
+
+func (s *single) Set(text string) error {
+	s.texts = append(s.texts, text)
+	return s.Value.Set(text)
+}
+
+// repeated passes a switch that only says the same again.
+func (s *single) repeated() bool {
+	return len(s.texts) > 1 && (s.Type() != "bool" || len(slices.Compact(slices.Clone(s.texts))) > 1)
+}
+
+// noteRepeats covers the flags of a command and of those below it, but for lists, to which a repeat adds.
+func noteRepeats(cmd *cobra.Command) {
+	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
+		switch f.Value.(type) {
+		case pflag.SliceValue, *laneOffsetsFlag:
+		default:
+			f.Value = &single{Value: f.Value}
+		}
+	})
+	for _, below := range cmd.Commands() {
+		noteRepeats(below)
+	}
+}
+
+// refuseUnclearFlags keeps a value from being dropped for a later one, and an unset shell variable,
+// as in --group "$GROUP", from passing for a flag that was left out.
+func refuseUnclearFlags(cmd *cobra.Command, _ []string) (err error) {
 	cmd.Flags().Visit(func(f *pflag.Flag) {
-		if f.Value.Type() == "string" && f.Value.String() == "" && f.Annotations[mayBeEmpty] == nil {
+		if s, ok := f.Value.(*single); ok && s.repeated() {
+			err = fmt.Errorf("--%s takes one value, and was given %q: give it once", f.Name, s.texts)
+		} else if f.Value.Type() == "string" && f.Value.String() == "" && f.Annotations[mayBeEmpty] == nil {
 			err = fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name)
 		}
 	})

@@ -68,7 +68,7 @@ written), 4 outcome unknown.`
   export TALLYLOG_PROFILE=/tmp/tally/client.toml
   echo 'acct-1:pay 10' | tallylog produce payments --key-sep :
   tallylog consume payments --until-end`
-	root.PersistentPreRunE = refuseEmptyFlags
+	root.PersistentPreRunE = refuseUnclearFlags
 	root.SilenceErrors, root.SilenceUsage = true, true
 	// It gives programs exact bytes and fields (gain not measured). It is off, since text is for people, and
 	// quicker: consume printed 650,000 lines/s against 305,000 in one run. Turn it on when a program reads the
@@ -83,6 +83,7 @@ written), 4 outcome unknown.`
 	helpSection(root, "Keys", a.setup(), a.cert())
 	root.AddCommand(a.version())
 	decimal.Flags(root)
+	noteRepeats(root)
 	return root
 }
 
