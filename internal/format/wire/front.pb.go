@@ -501,7 +501,8 @@ type BrokerStatus struct {
 	Lacking            []byte                 `protobuf:"bytes,120,opt,name=lacking,proto3" json:"lacking,omitempty"`                    // an encoded Lost: what it has failed to get, with what is voted lost already. Only admins get it
 	// By seat, a bit for each of that member's stores, or else for its broker, that it has no connection to pull from.
 	// It is empty if the broker lists stores, which pull in its place.
-	Unreached []uint32 `protobuf:"varint,160,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	Unreached []uint32   `protobuf:"varint,160,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	Problems  []*Problem `protobuf:"bytes,170,rep,name=problems,proto3" json:"problems,omitempty"` // none from a broker of an earlier release
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -861,6 +862,13 @@ func (x *BrokerStatus) GetUnreached() []uint32 {
 	return nil
 }
 
+func (x *BrokerStatus) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 func (x *BrokerStatus) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
@@ -888,12 +896,13 @@ type StoreCondition struct {
 	Problem     string                 `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"` // why it is unreachable, if the voter knows
 	Version     string                 `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
 	// A store stays slow for a while after the cause has passed. These say which cause holds now.
-	Silent             bool     `protobuf:"varint,10,opt,name=silent,proto3" json:"silent,omitempty"`
-	Stalled            bool     `protobuf:"varint,11,opt,name=stalled,proto3" json:"stalled,omitempty"`                                                 // a write is overdue
-	Unreached          []uint32 `protobuf:"varint,12,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`                                      // as in BrokerStatus
-	CertificateExpires int64    `protobuf:"varint,13,opt,name=certificate_expires,json=certificateExpires,proto3" json:"certificate_expires,omitempty"` // 0 from a store of an earlier release
-	NewestRules        uint32   `protobuf:"varint,20,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`                      // 0 unless it is connected
-	HasGivenUp         bool     `protobuf:"varint,21,opt,name=has_given_up,json=hasGivenUp,proto3" json:"has_given_up,omitempty"`                       // it is unlisted, and may have bundles that a recovery gave up
+	Silent             bool       `protobuf:"varint,10,opt,name=silent,proto3" json:"silent,omitempty"`
+	Stalled            bool       `protobuf:"varint,11,opt,name=stalled,proto3" json:"stalled,omitempty"`                                                 // a write is overdue
+	Unreached          []uint32   `protobuf:"varint,12,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`                                      // as in BrokerStatus
+	CertificateExpires int64      `protobuf:"varint,13,opt,name=certificate_expires,json=certificateExpires,proto3" json:"certificate_expires,omitempty"` // 0 from a store of an earlier release
+	NewestRules        uint32     `protobuf:"varint,20,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`                      // 0 unless it is connected
+	HasGivenUp         bool       `protobuf:"varint,21,opt,name=has_given_up,json=hasGivenUp,proto3" json:"has_given_up,omitempty"`                       // it is unlisted, and may have bundles that a recovery gave up
+	Problems           []*Problem `protobuf:"bytes,30,rep,name=problems,proto3" json:"problems,omitempty"`                                                // by its own word
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1033,6 +1042,13 @@ func (x *StoreCondition) GetHasGivenUp() bool {
 	return false
 }
 
+func (x *StoreCondition) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 // LateGroup has lanes whose oldest uncommitted event is past its stall age.
 type LateGroup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1166,7 +1182,7 @@ var File_front_proto protoreflect.FileDescriptor
 
 const file_front_proto_rawDesc = "" +
 	"\n" +
-	"\vfront.proto\x12\btallylog\x1a\fappend.proto\x1a\vchain.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\x0fretention.proto\x1a\fsigned.proto\"\xf7\x01\n" +
+	"\vfront.proto\x12\btallylog\x1a\fappend.proto\x1a\vchain.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rproblem.proto\x1a\rrequest.proto\x1a\x0fretention.proto\x1a\fsigned.proto\"\xf7\x01\n" +
 	"\tFrontCall\x121\n" +
 	"\x06submit\x18\x01 \x01(\v2\x17.tallylog.SignedRequestH\x00R\x06submit\x12\x18\n" +
 	"\x06status\x18\x02 \x01(\x04H\x00R\x06status\x12,\n" +
@@ -1193,7 +1209,7 @@ const file_front_proto_rawDesc = "" +
 	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\x12!\n" +
 	"\fown_revision\x18( \x01(\x04R\vownRevision\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\xa8\f\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\xd8\f\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -1247,7 +1263,8 @@ const file_front_proto_rawDesc = "" +
 	"\x06marked\x18f \x01(\bR\x06marked\x12\x1a\n" +
 	"\bunlisted\x18g \x01(\x04R\bunlisted\x12\x18\n" +
 	"\alacking\x18x \x01(\fR\alacking\x12\x1d\n" +
-	"\tunreached\x18\xa0\x01 \x03(\rR\tunreached\x12\x1d\n" +
+	"\tunreached\x18\xa0\x01 \x03(\rR\tunreached\x12.\n" +
+	"\bproblems\x18\xaa\x01 \x03(\v2\x11.tallylog.ProblemR\bproblems\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +
@@ -1257,7 +1274,7 @@ const file_front_proto_rawDesc = "" +
 	"\n" +
 	"RECOVERING\x10\x01\x12\n" +
 	"\n" +
-	"\x06VOTING\x10\x02\"\xaf\x04\n" +
+	"\x06VOTING\x10\x02\"\xde\x04\n" +
 	"\x0eStoreCondition\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x124\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1e.tallylog.StoreCondition.StateR\x05state\x12\x0e\n" +
@@ -1276,7 +1293,8 @@ const file_front_proto_rawDesc = "" +
 	"\x13certificate_expires\x18\r \x01(\x03R\x12certificateExpires\x12!\n" +
 	"\fnewest_rules\x18\x14 \x01(\rR\vnewestRules\x12 \n" +
 	"\fhas_given_up\x18\x15 \x01(\bR\n" +
-	"hasGivenUp\"G\n" +
+	"hasGivenUp\x12-\n" +
+	"\bproblems\x18\x1e \x03(\v2\x11.tallylog.ProblemR\bproblems\"G\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x00\x12\v\n" +
 	"\aSERVING\x10\x01\x12\b\n" +
@@ -1329,6 +1347,7 @@ var file_front_proto_goTypes = []any{
 	(*Link)(nil),              // 16: tallylog.Link
 	(*ArchiveStanding)(nil),   // 17: tallylog.ArchiveStanding
 	(*ProposalInfo)(nil),      // 18: tallylog.ProposalInfo
+	(*Problem)(nil),           // 19: tallylog.Problem
 }
 var file_front_proto_depIdxs = []int32{
 	9,  // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
@@ -1346,12 +1365,14 @@ var file_front_proto_depIdxs = []int32{
 	17, // 12: tallylog.BrokerStatus.archives:type_name -> tallylog.ArchiveStanding
 	18, // 13: tallylog.BrokerStatus.proposals:type_name -> tallylog.ProposalInfo
 	6,  // 14: tallylog.BrokerStatus.stores:type_name -> tallylog.StoreCondition
-	1,  // 15: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 15: tallylog.BrokerStatus.problems:type_name -> tallylog.Problem
+	1,  // 16: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
+	19, // 17: tallylog.StoreCondition.problems:type_name -> tallylog.Problem
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_front_proto_init() }
@@ -1363,6 +1384,7 @@ func file_front_proto_init() {
 	file_chain_proto_init()
 	file_evidence_proto_init()
 	file_group_proto_init()
+	file_problem_proto_init()
 	file_request_proto_init()
 	file_retention_proto_init()
 	file_signed_proto_init()
