@@ -56,7 +56,7 @@ func (r *readers) ways() []way {
 		{"consume", r.byCommand(), all, false, never},
 		{"consume --archive", r.byCommand("--archive", "a"), all, true, never},
 		{byGroup, r.inGroup, all, false, r.startsPastAnEnd},
-		{"the gateway", r.throughGateway, all[1:3], false, never},
+		{"the gateway", r.throughGateway, all[1:3], false, r.looksUpPastLost},
 	}
 }
 
@@ -148,6 +148,13 @@ func (r *readers) startsPastAnEnd(b bounds) bool {
 		}
 	}
 	return b.kind == fromTime && b.end > 0 && b.start > b.end
+}
+
+// looksUpPastLost reports whether a read names a time that is after a lost event's period.
+func (r *readers) looksUpPastLost(b bounds) bool {
+	return slices.ContainsFunc(r.events, func(e modelEvent) bool {
+		return e.Value == "" && (b.end > e.period || b.kind == fromTime && b.start > e.period)
+	})
 }
 
 func (r *readers) throughGateway(ctx context.Context, b bounds) (got []seen, _ error) {

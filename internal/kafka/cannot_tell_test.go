@@ -162,11 +162,6 @@ func TestAConsumerWhosePollOutlastsTheStallAgeHasNoRecordRepeated(t *testing.T) 
 	})
 }
 
-func TestALookUpByTimePassesNoLostEventThatWasDatedAhead(t *testing.T) {
-	known.Bug(t)
-	lookUpPastLost(t, 10*time.Second)
-}
-
 func TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpochAfterARestart(t *testing.T) {
 	known.Bug(t)
 	openEpochWithoutReading(t, (*rig).crash)

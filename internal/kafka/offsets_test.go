@@ -300,10 +300,18 @@ func lookUpPastLost(t *testing.T, ahead time.Duration) {
 				t.Errorf("it got offset %d and %v", got.Offset, kerr.ErrorForCode(got.ErrorCode))
 			}
 		}
-		if got := w.listOffset(0, time.Now().UnixMilli()).Offset; got != -1 {
-			t.Errorf("a later time has offset %d", got)
+		wantCode(t, w.askOffset(0, time.Now().Add(time.Hour).UnixMilli()).ErrorCode, kerr.TopicAuthorizationFailed)
+		if got := w.listOffset(0, now.Add(-time.Second).UnixMilli()).Offset; got != 0 {
+			t.Errorf("the time of the next event has offset %d", got)
+		}
+		if got := w.listOffset(1, time.Now().Add(time.Hour).UnixMilli()).Offset; got != -1 {
+			t.Errorf("in the other lane, a later time has offset %d", got)
 		}
 	})
 }
 
 func TestALookUpByTimePassesNoLostEventThatWasAppendedAfterIt(t *testing.T) { lookUpPastLost(t, 0) }
+
+func TestALookUpByTimePassesNoLostEventThatWasDatedAhead(t *testing.T) {
+	lookUpPastLost(t, 10*time.Second)
+}

@@ -87,7 +87,8 @@ func (s *stamps) skip(lane int, offset uint64, millis int64) uint64 {
 }
 
 // firstStamped returns the first kept record of some lanes that is stamped at or after a time. A lane may have none.
-// Lost events count if they come just before that one, or end the lane. Any others must have been appended before that time.
+// A lost event may have had any timestamp, so none is passed. It is the answer if it comes just before that record
+// or ends the lane, and otherwise the search fails.
 func (t *topic) firstStamped(ctx context.Context, client *tallylog.Client, lanes []int, millis int64) (map[int]stamped, error) {
 	for {
 		ranges, err := t.ranges.since(ctx, time.Now())
@@ -155,11 +156,9 @@ func (t *topic) search(ctx context.Context, client *tallylog.Client, ranges []ta
 				}
 			case record.Timestamp.UnixMilli() >= millis:
 				found[record.Lane] = stamped{int64(record.Offset), record.Timestamp.UnixMilli()}
-			case amidLost && record.Appended.UnixMilli() >= millis:
-				return nil, fmt.Errorf("offset %d of lane %d was voted lost, and may have had so late a timestamp: name an offset, or a time after %v: %w",
-					lostFrom[record.Lane].offset, record.Lane, record.Appended.UTC(), unreadable)
-			default:
-				delete(lostFrom, record.Lane)
+			case amidLost:
+				return nil, fmt.Errorf("offset %d of lane %d was voted lost, and may have had so late a timestamp: name an offset instead, "+
+					"which 'tallylog consume --since TIME --json' finds by when events were appended: %w", lostFrom[record.Lane].offset, record.Lane, unreadable)
 			}
 		}
 	}

@@ -14,4 +14,6 @@ An independent tester of reads (a model) found it on real processes. It has no r
 
 **A later event with an earlier timestamp** still hid the lost one, as happens whenever two producers share a lane. A search now passes lost events only if the next kept one was also appended before its time. Otherwise it is refused, and the log names the offset. `TestALookUpByTimePassesNoLostEventThatWasAppendedAfterIt` failed before. In a lane of backdated records, most look-ups past a lost event are refused.
 
-**What is open.** A lost event that was dated later than its successor was appended is still passed. To allow for that, every look-up past a lost event would have to fail for as long as any archive keeps its place. `TestALookUpByTimePassesNoLostEventThatWasDatedAhead` is marked.
+**A lost event that was dated ahead** was still passed, since that rule guessed its timestamp from when its successor was appended. Nothing that remains of a lost event bounds its timestamp, so a search now passes none. `TestALookUpByTimePassesNoLostEventThatWasDatedAhead` failed before.
+
+**Cost.** In a lane with a lost event, every look-up of a time that is later than the next record's is refused, for as long as the brokers or an archive keep that place. The log gives the way forward. `lookUpPastLost` and `lost-events.txtar` had demanded an answer for such a time, and now demand the refusal. `reads-agree.txtar` allows it for just those times.
