@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -189,15 +190,30 @@ func TestResultsThatOutgrowTheirBatchAreMadeAgain(t *testing.T) {
 		const events, each = 4, 6000
 		sendNumbers(t, client, 0, events)
 		makePrivate := sync.OnceFunc(func() { setReaders("bank-0", "bank-1", "bank-2") })
-		runWorker(t, client, tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) (err error) {
+		runWorker(t, client, tallylog.WorkerConfig{}, neverBack(t, func(_ context.Context, b tallylog.Batch) (err error) {
 			for i := range len(b.Events) * each {
 				err = b.Emit(tallylog.Event{Topic: netted, Key: []byte("key"), Value: append(fmt.Append(nil, int(b.Offset)*each+i), make([]byte, 110)...)})
 			}
 			makePrivate()
 			return err
-		})
+		}))
 		wantNumbers(t, allNetted(t, client), events*each, 1)
 	})
+}
+
+// neverBack fails the test if the only lane steps back, within an epoch, past a call that returned nil.
+func neverBack(t *testing.T, handle tallylog.Handler) tallylog.Handler {
+	var next tallylog.Fence
+	return func(ctx context.Context, b tallylog.Batch) error {
+		if b.Epoch == next.Epoch && b.Offset < next.Offset {
+			t.Errorf("offset %d comes after %d in epoch %d", b.Offset, next.Offset-1, b.Epoch)
+		}
+		err := handle(ctx, b)
+		if err == nil {
+			next = tallylog.Fence{Epoch: b.Epoch, Offset: b.Offset + uint64(len(b.Events))}
+		}
+		return err
+	}
 }
 
 func TestAResultsProofNamesItsInputs(t *testing.T) {
@@ -270,4 +286,24 @@ func TestOnlyItsGroupWritesATopicOfResults(t *testing.T) {
 		runWorker(t, client, tallylog.WorkerConfig{}, echo)
 		wantNumbers(t, allNetted(t, client), 1, 1)
 	})
+}
+
+func TestACallWithResultsAndManyUnreadableEventsIsMadeOnce(t *testing.T) {
+	t.Parallel()
+	const flood = 600
+	r := newPrivateRig(t)
+	all := []string{"*"}
+	carry(t, r.cluster, tallylog.CreateTopic(tallylog.TopicConfig{Name: netted, Lanes: 1, Writers: all, Readers: all}))
+	var last tallylog.Pending
+	for range flood {
+		var err error
+		last, err = r.producer.SendAltered(t.Context(), tallylog.Event{Topic: tallytest.Topic}, func(f *lane.Fields) { f.Value = nil })
+		must(t, err)
+	}
+	r.wait(last, nil)
+	c := r.cluster.Client(0)
+	runWorker(t, c, tallylog.WorkerConfig{}, neverBack(t, func(_ context.Context, b tallylog.Batch) error {
+		return b.Emit(tallylog.Event{Topic: netted, Value: fmt.Append(nil, b.Offset)})
+	}))
+	r.awaitCommitted(c, flood)
 }

@@ -21,7 +21,7 @@ A worker reads a payment and writes a result. The best that a user could do was 
 - **Any failure of `Emit` fails the call.** Otherwise a handler that ignored the error would commit events whose results were dropped.
 - **A commit that does not open is turned back, and its session goes on.** An honest one may be signed in the era before.
 - **Commits are checked when their bundle arrives,** and again only if keys have changed. Those of bundles that were pulled or replayed are checked in parallel by execution. They took 5.4% of brokers' processor time in a profile with four brokers, 42 emitting workers and 40,000 events/s. Their checks count in the member's budget of signatures, and toward its pace.
-- **No commit divides a call.** Rounding down is not enough when vouchers end inside the first call, since the lane would then never move. So the worker has those events handled again, by a call that ends there. A call with more rejections than a commit can list comes again with half its events, as one with too many results does.
+- **No commit divides a call.** Rounding down is not enough when vouchers end inside the first call, since the lane would then never move. So the worker releases the lane, and in its next epoch makes a call that ends there. A call is cut beforehand to the rejections that a commit can list. Both were once [repeated within the epoch](../bugs/groups/repeat-in-one-epoch.md).
 
 ## What failed
 

@@ -1,6 +1,7 @@
 package worker_test
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -98,16 +99,23 @@ func (c *cluster) workOn(core *client.Client, process *simhost.Process) *member 
 		Stopped: func(err error) { m.stopped, m.err = true, err },
 	}
 	var calling [lanes]bool
+	var succeeded [lanes]worker.Call // where the last such call ended
 	m.Runner = worker.Run(worker.Config{Client: core, Group: identitytest.Group, Observer: observer}, 100,
 		func(call worker.Call, done func(error)) func(wire.Cause) {
 			if calling[call.Lane] {
 				c.t.Errorf("two calls overlap on lane %d", call.Lane)
+			}
+			if last := succeeded[call.Lane]; last.Epoch == call.Epoch && call.Offset < last.Offset {
+				c.t.Errorf("lane %d steps back from %d to %d in epoch %d", call.Lane, last.Offset, call.Offset, call.Epoch)
 			}
 			calling[call.Lane], m.calls = true, append(m.calls, call)
 			takes, err := m.handle(call)
 			core.Loop.After(takes, func() {
 				if calling[call.Lane] = false; err == nil {
 					c.note(call)
+				}
+				if h, is := errors.AsType[worker.Handled](err); is || err == nil {
+					succeeded[call.Lane] = worker.Call{Epoch: call.Epoch, Offset: call.Offset + uint64(cmp.Or(h.Events, len(call.Events)))}
 				}
 				done(err)
 			})

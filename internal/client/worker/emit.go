@@ -31,6 +31,8 @@ type emitting struct {
 	nextEmit *loop.Alarm
 	began    time.Time // when it last asked for vouchers
 	vouching []*commit // the tries that wait for them. The first to get them goes
+
+	callEnds map[uint32]uint64 // for the next epochs of lanes that it gave up
 }
 
 // emitSoon is for news that may make a commit due. One that is on its way is followed by the next anyway.
@@ -127,15 +129,25 @@ func (c *commit) narrow(bound func(*Lane) (uint64, bool)) {
 	}
 }
 
+// stuckAt reports whether vouchers that end at an offset divide the lane's first call, which has waited long enough for
+// better ones. Gaps in the brokers' histories may leave no f+1 that can ever vouch for all of it.
+func (l *Lane) stuckAt(to uint64) bool {
+	if !l.hasResults() || l.unsure {
+		return false
+	}
+	h, first := l.session.holder, l.results[0]
+	patience := time.Duration(h.Client.Trust.Cluster().Group(h.Group).GetStallAge()) / 2
+	return first.from == l.committed && first.from < to && to < first.to && l.session.pulse.now().Sub(first.at) >= patience
+}
+
 func (s *session) sendResults(c *commit, v fetch.Vouched) {
 	if s.closed || !slices.Contains(s.vouching, c) {
 		return
 	}
 	s.vouching = nil
 	for _, l := range c.lanes {
-		// Gaps in the brokers' histories may leave no f+1 that can vouch for all of a call.
-		if to, short := v.Short[l.Number]; short && l.hasResults() && !l.unsure && l.results[0].from == l.committed && l.committed < to && to < l.results[0].to {
-			s.redo(l, to)
+		if to, short := v.Short[l.Number]; short && l.stuckAt(to) {
+			l.giveUp(to)
 		}
 	}
 	if c.narrow(func(l *Lane) (uint64, bool) { to, short := v.Short[l.Number]; return to, short }); len(c.lanes) == 0 {
@@ -155,7 +167,7 @@ func (s *session) sendResults(c *commit, v fetch.Vouched) {
 	}
 	h.outlet.send(s.request(c, v.Vouchers), emission, events, func(result *wire.GroupResult, err error) {
 		if h.arrived(c); errors.Is(err, client.ErrLimit) {
-			s.redoGrown(c, err)
+			s.giveUpGrown(c, err)
 		} else {
 			s.concludeResults(c, emission, result, err == nil)
 		}
@@ -186,15 +198,15 @@ func (s *session) concludeResults(c *commit, emission *wire.Emission, result *wi
 	s.flushSoon()
 }
 
-// redoGrown is for results that no longer fit, since a topic has become private or gained readers. New calls allow for that.
-func (s *session) redoGrown(c *commit, why error) {
+// giveUpGrown is for results that no longer fit, since a topic has become private or gained readers. New calls allow for that.
+func (s *session) giveUpGrown(c *commit, why error) {
 	for _, l := range c.lanes {
 		switch {
 		case l.lost:
 		case l.unsure:
 			s.holder.Stop(fmt.Errorf("appending the worker's results: %w", why))
-		default:
-			s.redo(l, 0)
+		case l.hasResults():
+			l.giveUp(0)
 		}
 	}
 }

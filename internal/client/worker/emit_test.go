@@ -72,14 +72,25 @@ func TestResultsWhoseOutcomeIsLostAreNeitherDoubledNorHandledAgain(t *testing.T)
 	c.wantUndisturbed(m)
 }
 
-func TestACallThatNoVouchersCoverIsMadeAgainInParts(t *testing.T) {
+func TestResultsWaitOutVouchersThatFallShortForAMoment(t *testing.T) {
 	c := start(t, 4, 20*time.Millisecond, addResultsTopic)
 	c.RunFor(time.Second)
 	m := c.emitter(0, 0)
 	c.Await("results wait for vouchers", time.Second, m.VouchForOneEvent)
-	m.calls = nil
 	c.wantEachResultOnce()
-	if c.wantUndisturbed(m); !slices.ContainsFunc(m.calls, func(call worker.Call) bool { return call.Offset == 0 && len(call.Events) == 1 }) {
+	c.wantUndisturbed(m)
+}
+
+func TestACallThatNoVouchersCoverIsMadeAgainInPartsInANewEpoch(t *testing.T) {
+	c := start(t, 4, 20*time.Millisecond, addResultsTopic)
+	c.RunFor(time.Second)
+	m := c.emitter(0, 0)
+	c.Await("the lanes are given up", 4*time.Second, func() bool { return !m.VouchForOneEvent() && len(m.losses) == lanes })
+	c.wantEachResultOnce()
+	if !slices.Equal(m.losses, slices.Repeat([]wire.Cause{wire.Cause_CAUSE_RELEASE}, lanes)) || len(c.describe().Penalties) > 0 {
+		t.Errorf("lanes were lost by %v, with the penalties %v", m.losses, c.describe().Penalties)
+	}
+	if !slices.ContainsFunc(m.calls, func(call worker.Call) bool { return call.Epoch == 2 && call.Offset == 0 && len(call.Events) == 1 }) {
 		t.Error("no call ended where the vouchers did")
 	}
 }
@@ -91,10 +102,13 @@ func TestNoCallHasMoreRejectionsThanItsCommitCanList(t *testing.T) {
 	c.RunFor(100 * time.Millisecond)
 	core, _ := c.Client(0, identity.Worker|identity.Producer)
 	worker.Run(worker.Config{Client: core, Group: identitytest.Group}, 1024, func(call worker.Call, done func(error)) func(wire.Cause) {
-		h := withResults(call, 0)
+		h := worker.Handled{Events: len(call.Events)}
 		for i := range uint64(h.Events) {
 			h.Unreadable = append(h.Unreadable, worker.Rejection{Offset: call.Offset + i, Reason: fmt.Sprint(call.Offset + i)})
 		}
+		h = h.Listable(call.Offset)
+		call.Events = call.Events[:h.Events]
+		h.Results = withResults(call, 0).Results
 		done(h)
 		return nil
 	})

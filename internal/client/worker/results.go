@@ -8,11 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 const (
@@ -39,7 +37,8 @@ type Results struct {
 type callResults struct {
 	Results
 	from, to uint64
-	turn     uint64 // counts the session's calls with results
+	at       time.Time // when it returned
+	turn     uint64    // counts the session's calls with results
 }
 
 // laneResults is what a lane has emitted and not committed.
@@ -62,19 +61,19 @@ func (l *Lane) mostEvents() int {
 }
 
 // keep takes what a call emitted, before its events are finished. It reports
-// false if the call must come again with fewer events, since no commit may divide it.
+// false if they were too many, so that the call must come again with fewer events.
 func (l *Lane) keep(outcome error) bool {
 	h, _ := errors.AsType[Handled](outcome)
-	if tooMany, is := errors.AsType[TooMany](outcome); is || len(h.Results.Events) > 0 && len(h.Unreadable) > group.MaxRejections {
-		l.most = max(int(tooMany), h.Events) / 2
+	if tooMany, is := errors.AsType[TooMany](outcome); is {
+		l.most = int(tooMany) / 2
 		return false
 	}
-	if h.Events == l.most && h.Results.Bytes < MaxResultBytes/4 && len(h.Results.Events) < batch.MaxEvents/4 && len(h.Unreadable) <= group.MaxRejections/2 {
+	if h.Events == l.most && h.Results.Bytes < MaxResultBytes/4 && len(h.Results.Events) < batch.MaxEvents/4 {
 		l.most *= 2
 	}
 	if s := l.session; len(h.Results.Events) > 0 {
 		s.turns, s.unsent = s.turns+1, s.unsent+h.Results.Bytes
-		l.results, l.turn = append(l.results, callResults{h.Results, l.done, l.done + uint64(h.Events), s.turns}), s.turns
+		l.results, l.turn = append(l.results, callResults{h.Results, l.done, l.done + uint64(h.Events), s.pulse.now(), s.turns}), s.turns
 		s.backedUp = s.backedUp || s.unsent >= maxUnsentBytes
 		s.emitSoon()
 	}
@@ -119,14 +118,14 @@ func (s *session) resumeCalls() {
 	}
 }
 
-// redo has a lane's uncommitted events handled again, by calls that do not go across an offset.
-func (s *session) redo(old *Lane, callEnd uint64) {
-	s.drop(old, wire.Cause_CAUSE_RELEASE)
-	l := new(*old)
-	l.lost, l.released, l.releasing, l.laneResults = false, false, false, laneResults{callEnd: callEnd}
-	l.taken, l.done, l.reached = l.committed, l.committed, l.committed
-	l.rejections, l.entries, l.uncommitted = nil, 0, measure.Cohort{}
-	s.lanes[l.Number] = l
-	s.fetcher.Open(l.Number, l.Epoch, l.committed)
-	s.holder.user.Wake(l)
+// giveUp is for results that cannot be committed. Their calls have succeeded, so they may come again only in a
+// new epoch, which tells the user to forget them. If the worker gets that epoch, no call of it goes across callEnd.
+func (l *Lane) giveUp(callEnd uint64) {
+	first := l.results[0].from
+	l.forgetResults(l.done)
+	l.done, l.session.callEnds[l.Number] = first, callEnd
+	l.rejections = slices.DeleteFunc(l.rejections, func(r Rejection) bool { return r.Offset >= first })
+	l.recountEntries()
+	l.released, l.releasing = false, false
+	l.Release()
 }
