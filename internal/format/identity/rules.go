@@ -77,7 +77,9 @@ var sixthRulesFields = map[protoreflect.FullName]bool{
 }
 
 // seventhRulesFields are those that requests gained with the seventh rules.
-var seventhRulesFields = map[protoreflect.FullName]bool{}
+var seventhRulesFields = map[protoreflect.FullName]bool{
+	"tallylog.RenewProducer.awaited_topics": true,
+}
 
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.
 func rulesNeeded(s *wire.SignedRequest) Rules {

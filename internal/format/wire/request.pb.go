@@ -752,11 +752,13 @@ func (x *OpenProducer) GetBegun() uint64 {
 // RenewProducer puts a session under the certificate that signs this request, which
 // must be for the same key.
 type RenewProducer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Acked         *uint64                `protobuf:"varint,2,opt,name=acked,proto3,oneof" json:"acked,omitempty"` // how many batches were acknowledged to it
-	Had           uint64                 `protobuf:"varint,3,opt,name=had,proto3" json:"had,omitempty"`           // the same, but it only frees their results, and lifts no suspension
-	Told          []byte                 `protobuf:"bytes,4,opt,name=told,proto3" json:"told,omitempty"`          // with acked: the running hash of those batches' results
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Acked   *uint64                `protobuf:"varint,2,opt,name=acked,proto3,oneof" json:"acked,omitempty"` // how many batches were acknowledged to it
+	Had     uint64                 `protobuf:"varint,3,opt,name=had,proto3" json:"had,omitempty"`           // the same, but it only frees their results, and lifts no suspension
+	Told    []byte                 `protobuf:"bytes,4,opt,name=told,proto3" json:"told,omitempty"`          // with acked: the running hash of those batches' results
+	// From the seventh rules, the answer is LIMIT while the member's sends to any of these topics must wait. The session is renewed even so.
+	AwaitedTopics []byte `protobuf:"bytes,5,opt,name=awaited_topics,json=awaitedTopics,proto3" json:"awaited_topics,omitempty"` // an id in each byte
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +817,13 @@ func (x *RenewProducer) GetHad() uint64 {
 func (x *RenewProducer) GetTold() []byte {
 	if x != nil {
 		return x.Told
+	}
+	return nil
+}
+
+func (x *RenewProducer) GetAwaitedTopics() []byte {
+	if x != nil {
+		return x.AwaitedTopics
 	}
 	return nil
 }
@@ -2770,12 +2779,13 @@ const file_request_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vunless_open\x18\x02 \x01(\bR\n" +
 	"unlessOpen\x12\x14\n" +
-	"\x05begun\x18\x03 \x01(\x04R\x05begun\"t\n" +
+	"\x05begun\x18\x03 \x01(\x04R\x05begun\"\x9b\x01\n" +
 	"\rRenewProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x19\n" +
 	"\x05acked\x18\x02 \x01(\x04H\x00R\x05acked\x88\x01\x01\x12\x10\n" +
 	"\x03had\x18\x03 \x01(\x04R\x03had\x12\x12\n" +
-	"\x04told\x18\x04 \x01(\fR\x04toldB\b\n" +
+	"\x04told\x18\x04 \x01(\fR\x04told\x12%\n" +
+	"\x0eawaited_topics\x18\x05 \x01(\fR\rawaitedTopicsB\b\n" +
 	"\x06_acked\"\x83\x01\n" +
 	"\rCloseProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1f\n" +

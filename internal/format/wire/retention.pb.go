@@ -70,6 +70,56 @@ func (RetentionLimit) EnumDescriptor() ([]byte, []int) {
 	return file_retention_proto_rawDescGZIP(), []int{0}
 }
 
+// Hold is why a topic takes no events while the disks are short.
+type Hold int32
+
+const (
+	Hold_HOLD_NONE    Hold = 0
+	Hold_HOLD_EXPIRED Hold = 1 // a group or an archive still needs expired events
+	Hold_HOLD_COMMITS Hold = 2 // a group's commits take far more room than their events
+)
+
+// Enum value maps for Hold.
+var (
+	Hold_name = map[int32]string{
+		0: "HOLD_NONE",
+		1: "HOLD_EXPIRED",
+		2: "HOLD_COMMITS",
+	}
+	Hold_value = map[string]int32{
+		"HOLD_NONE":    0,
+		"HOLD_EXPIRED": 1,
+		"HOLD_COMMITS": 2,
+	}
+)
+
+func (x Hold) Enum() *Hold {
+	p := new(Hold)
+	*p = x
+	return p
+}
+
+func (x Hold) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Hold) Descriptor() protoreflect.EnumDescriptor {
+	return file_retention_proto_enumTypes[1].Descriptor()
+}
+
+func (Hold) Type() protoreflect.EnumType {
+	return &file_retention_proto_enumTypes[1]
+}
+
+func (x Hold) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Hold.Descriptor instead.
+func (Hold) EnumDescriptor() ([]byte, []int) {
+	return file_retention_proto_rawDescGZIP(), []int{1}
+}
+
 // Floors says which history is kept. Each is the height of a checkpoint.
 type Floors struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -381,8 +431,12 @@ type TopicRetention struct {
 	Archives   []*ArchiveStanding `protobuf:"bytes,7,rep,name=archives,proto3" json:"archives,omitempty"`
 	// From the sixth rules, if a group that was voted for has yet to commit events that only archives have:
 	// each lane's first such offset, or else its first kept one.
-	ReplayedFrom  []uint64 `protobuf:"varint,10,rep,packed,name=replayed_from,json=replayedFrom,proto3" json:"replayed_from,omitempty"`
-	Due           *uint64  `protobuf:"varint,15,opt,name=due,proto3,oneof" json:"due,omitempty"` // from the sixth rules: the height up to which history waits only for archives
+	ReplayedFrom []uint64 `protobuf:"varint,10,rep,packed,name=replayed_from,json=replayedFrom,proto3" json:"replayed_from,omitempty"`
+	Due          *uint64  `protobuf:"varint,15,opt,name=due,proto3,oneof" json:"due,omitempty"` // from the sixth rules: the height up to which history waits only for archives
+	// The rest are from the seventh rules.
+	BesideBytes   uint64   `protobuf:"varint,16,opt,name=beside_bytes,json=besideBytes,proto3" json:"beside_bytes,omitempty"` // the part of kept_bytes that does not count toward the limit
+	Hold          Hold     `protobuf:"varint,17,opt,name=hold,proto3,enum=tallylog.Hold" json:"hold,omitempty"`
+	HeldWriters   []uint32 `protobuf:"varint,18,rep,packed,name=held_writers,json=heldWriters,proto3" json:"held_writers,omitempty"` // members whose sends wait even with no hold, for what they added beside the limit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +539,27 @@ func (x *TopicRetention) GetDue() uint64 {
 		return *x.Due
 	}
 	return 0
+}
+
+func (x *TopicRetention) GetBesideBytes() uint64 {
+	if x != nil {
+		return x.BesideBytes
+	}
+	return 0
+}
+
+func (x *TopicRetention) GetHold() Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return Hold_HOLD_NONE
+}
+
+func (x *TopicRetention) GetHeldWriters() []uint32 {
+	if x != nil {
+		return x.HeldWriters
+	}
+	return nil
 }
 
 // ArchiveClaim is a member's word that its archive has a topic's steps up to one. With no height, it takes all earlier ones back.
@@ -765,7 +840,7 @@ const file_retention_proto_rawDesc = "" +
 	"\aearlier\x18\x0e \x01(\fR\aearlier\x12\x1f\n" +
 	"\vbatch_count\x18\x0f \x01(\x04R\n" +
 	"batchCount\x12!\n" +
-	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\x91\x03\n" +
+	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\xfb\x03\n" +
 	"\x0eTopicRetention\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x01 \x01(\x04R\tkeptBytes\x12\x1f\n" +
@@ -782,7 +857,10 @@ const file_retention_proto_rawDesc = "" +
 	"\barchives\x18\a \x03(\v2\x19.tallylog.ArchiveStandingR\barchives\x12#\n" +
 	"\rreplayed_from\x18\n" +
 	" \x03(\x04R\freplayedFrom\x12\x15\n" +
-	"\x03due\x18\x0f \x01(\x04H\x01R\x03due\x88\x01\x01B\f\n" +
+	"\x03due\x18\x0f \x01(\x04H\x01R\x03due\x88\x01\x01\x12!\n" +
+	"\fbeside_bytes\x18\x10 \x01(\x04R\vbesideBytes\x12\"\n" +
+	"\x04hold\x18\x11 \x01(\x0e2\x0e.tallylog.HoldR\x04hold\x12!\n" +
+	"\fheld_writers\x18\x12 \x03(\rR\vheldWritersB\f\n" +
 	"\n" +
 	"_held_laneB\x06\n" +
 	"\x04_due\"\xa8\x01\n" +
@@ -814,7 +892,11 @@ const file_retention_proto_rawDesc = "" +
 	"\x0eRetentionLimit\x12\x18\n" +
 	"\x14RETENTION_LIMIT_NONE\x10\x00\x12\x17\n" +
 	"\x13RETENTION_LIMIT_AGE\x10\x01\x12\x18\n" +
-	"\x14RETENTION_LIMIT_SIZE\x10\x02B3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"\x14RETENTION_LIMIT_SIZE\x10\x02*9\n" +
+	"\x04Hold\x12\r\n" +
+	"\tHOLD_NONE\x10\x00\x12\x10\n" +
+	"\fHOLD_EXPIRED\x10\x01\x12\x10\n" +
+	"\fHOLD_COMMITS\x10\x02B3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_retention_proto_rawDescOnce sync.Once
@@ -828,28 +910,30 @@ func file_retention_proto_rawDescGZIP() []byte {
 	return file_retention_proto_rawDescData
 }
 
-var file_retention_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_retention_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_retention_proto_goTypes = []any{
 	(RetentionLimit)(0),     // 0: tallylog.RetentionLimit
-	(*Floors)(nil),          // 1: tallylog.Floors
-	(*Cut)(nil),             // 2: tallylog.Cut
-	(*ExtractSeal)(nil),     // 3: tallylog.ExtractSeal
-	(*TopicRetention)(nil),  // 4: tallylog.TopicRetention
-	(*ArchiveClaim)(nil),    // 5: tallylog.ArchiveClaim
-	(*ArchiveStanding)(nil), // 6: tallylog.ArchiveStanding
+	(Hold)(0),               // 1: tallylog.Hold
+	(*Floors)(nil),          // 2: tallylog.Floors
+	(*Cut)(nil),             // 3: tallylog.Cut
+	(*ExtractSeal)(nil),     // 4: tallylog.ExtractSeal
+	(*TopicRetention)(nil),  // 5: tallylog.TopicRetention
+	(*ArchiveClaim)(nil),    // 6: tallylog.ArchiveClaim
+	(*ArchiveStanding)(nil), // 7: tallylog.ArchiveStanding
 }
 var file_retention_proto_depIdxs = []int32{
-	2, // 0: tallylog.Floors.cuts:type_name -> tallylog.Cut
+	3, // 0: tallylog.Floors.cuts:type_name -> tallylog.Cut
 	0, // 1: tallylog.TopicRetention.removed_by:type_name -> tallylog.RetentionLimit
-	3, // 2: tallylog.TopicRetention.next:type_name -> tallylog.ExtractSeal
-	6, // 3: tallylog.TopicRetention.archives:type_name -> tallylog.ArchiveStanding
-	5, // 4: tallylog.ArchiveStanding.claim:type_name -> tallylog.ArchiveClaim
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 2: tallylog.TopicRetention.next:type_name -> tallylog.ExtractSeal
+	7, // 3: tallylog.TopicRetention.archives:type_name -> tallylog.ArchiveStanding
+	1, // 4: tallylog.TopicRetention.hold:type_name -> tallylog.Hold
+	6, // 5: tallylog.ArchiveStanding.claim:type_name -> tallylog.ArchiveClaim
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_retention_proto_init() }
@@ -863,7 +947,7 @@ func file_retention_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_retention_proto_rawDesc), len(file_retention_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,

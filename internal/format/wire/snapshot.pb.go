@@ -1562,6 +1562,7 @@ type TopicHistory struct {
 	MatchedChurn  uint64           `protobuf:"varint,16,opt,name=matched_churn,json=matchedChurn,proto3" json:"matched_churn,omitempty"`
 	Arrivals      []*RetentionMark `protobuf:"bytes,17,rep,name=arrivals,proto3" json:"arrivals,omitempty"`            // each with only a height, a block time and ends
 	HeldAt        uint64           `protobuf:"varint,30,opt,name=held_at,json=heldAt,proto3" json:"held_at,omitempty"` // what it kept when it was held back, while it is
+	Dues          *Dues            `protobuf:"bytes,31,opt,name=dues,proto3" json:"dues,omitempty"`                    // from the seventh rules, while what it keeps beside its size takes room that sizes need
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1722,6 +1723,66 @@ func (x *TopicHistory) GetHeldAt() uint64 {
 	return 0
 }
 
+func (x *TopicHistory) GetDues() *Dues {
+	if x != nil {
+		return x.Dues
+	}
+	return nil
+}
+
+// Dues is what each member has added beside a topic's size, ahead of new events.
+type Dues struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owed          []uint64               `protobuf:"varint,1,rep,packed,name=owed,proto3" json:"owed,omitempty"`    // two accounts for each member: by its sends, and by its commits
+	Opener        *uint32                `protobuf:"varint,2,opt,name=opener,proto3,oneof" json:"opener,omitempty"` // the account that began the open step
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dues) Reset() {
+	*x = Dues{}
+	mi := &file_snapshot_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dues) ProtoMessage() {}
+
+func (x *Dues) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dues.ProtoReflect.Descriptor instead.
+func (*Dues) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Dues) GetOwed() []uint64 {
+	if x != nil {
+		return x.Owed
+	}
+	return nil
+}
+
+func (x *Dues) GetOpener() uint32 {
+	if x != nil && x.Opener != nil {
+		return *x.Opener
+	}
+	return 0
+}
+
 type TopicEnds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ends          []uint64               `protobuf:"varint,1,rep,packed,name=ends,proto3" json:"ends,omitempty"`
@@ -1731,7 +1792,7 @@ type TopicEnds struct {
 
 func (x *TopicEnds) Reset() {
 	*x = TopicEnds{}
-	mi := &file_snapshot_proto_msgTypes[16]
+	mi := &file_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1804,7 @@ func (x *TopicEnds) String() string {
 func (*TopicEnds) ProtoMessage() {}
 
 func (x *TopicEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[16]
+	mi := &file_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1817,7 @@ func (x *TopicEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicEnds.ProtoReflect.Descriptor instead.
 func (*TopicEnds) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TopicEnds) GetEnds() []uint64 {
@@ -1920,7 +1981,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\ftopic_leaves\x18\v \x03(\x04R\vtopicLeaves\x12\x16\n" +
 	"\x06inside\x18\f \x01(\x04R\x06inside\x12\x18\n" +
 	"\aledgers\x18\r \x01(\x04R\aledgers\x12\x14\n" +
-	"\x05churn\x18\x0e \x01(\x04R\x05churn\"\x87\x05\n" +
+	"\x05churn\x18\x0e \x01(\x04R\x05churn\"\xab\x05\n" +
 	"\fTopicHistory\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12-\n" +
@@ -1941,7 +2002,12 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x05churn\x18\x0f \x01(\x04R\x05churn\x12#\n" +
 	"\rmatched_churn\x18\x10 \x01(\x04R\fmatchedChurn\x123\n" +
 	"\barrivals\x18\x11 \x03(\v2\x17.tallylog.RetentionMarkR\barrivals\x12\x17\n" +
-	"\aheld_at\x18\x1e \x01(\x04R\x06heldAt\"\x1f\n" +
+	"\aheld_at\x18\x1e \x01(\x04R\x06heldAt\x12\"\n" +
+	"\x04dues\x18\x1f \x01(\v2\x0e.tallylog.DuesR\x04dues\"B\n" +
+	"\x04Dues\x12\x12\n" +
+	"\x04owed\x18\x01 \x03(\x04R\x04owed\x12\x1b\n" +
+	"\x06opener\x18\x02 \x01(\rH\x00R\x06opener\x88\x01\x01B\t\n" +
+	"\a_opener\"\x1f\n" +
 	"\tTopicEnds\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04endsB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
@@ -1957,7 +2023,7 @@ func file_snapshot_proto_rawDescGZIP() []byte {
 	return file_snapshot_proto_rawDescData
 }
 
-var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_snapshot_proto_goTypes = []any{
 	(*StateSnapshot)(nil),     // 0: tallylog.StateSnapshot
 	(*WriterSnapshot)(nil),    // 1: tallylog.WriterSnapshot
@@ -1975,66 +2041,68 @@ var file_snapshot_proto_goTypes = []any{
 	(*RetentionSnapshot)(nil), // 13: tallylog.RetentionSnapshot
 	(*RetentionMark)(nil),     // 14: tallylog.RetentionMark
 	(*TopicHistory)(nil),      // 15: tallylog.TopicHistory
-	(*TopicEnds)(nil),         // 16: tallylog.TopicEnds
-	(*GroupsSnapshot)(nil),    // 17: tallylog.GroupsSnapshot
-	(*Cluster)(nil),           // 18: tallylog.Cluster
-	(*MembersChange)(nil),     // 19: tallylog.MembersChange
-	(*AppliedChange)(nil),     // 20: tallylog.AppliedChange
-	(*Recovery)(nil),          // 21: tallylog.Recovery
-	(*Dictionary)(nil),        // 22: tallylog.Dictionary
-	(Room)(0),                 // 23: tallylog.Room
-	(*CertifiedPeer)(nil),     // 24: tallylog.CertifiedPeer
-	(*Split)(nil),             // 25: tallylog.Split
-	(*Refusal)(nil),           // 26: tallylog.Refusal
-	(*ExtractSeal)(nil),       // 27: tallylog.ExtractSeal
-	(RetentionLimit)(0),       // 28: tallylog.RetentionLimit
-	(*ArchiveStanding)(nil),   // 29: tallylog.ArchiveStanding
+	(*Dues)(nil),              // 16: tallylog.Dues
+	(*TopicEnds)(nil),         // 17: tallylog.TopicEnds
+	(*GroupsSnapshot)(nil),    // 18: tallylog.GroupsSnapshot
+	(*Cluster)(nil),           // 19: tallylog.Cluster
+	(*MembersChange)(nil),     // 20: tallylog.MembersChange
+	(*AppliedChange)(nil),     // 21: tallylog.AppliedChange
+	(*Recovery)(nil),          // 22: tallylog.Recovery
+	(*Dictionary)(nil),        // 23: tallylog.Dictionary
+	(Room)(0),                 // 24: tallylog.Room
+	(*CertifiedPeer)(nil),     // 25: tallylog.CertifiedPeer
+	(*Split)(nil),             // 26: tallylog.Split
+	(*Refusal)(nil),           // 27: tallylog.Refusal
+	(*ExtractSeal)(nil),       // 28: tallylog.ExtractSeal
+	(RetentionLimit)(0),       // 29: tallylog.RetentionLimit
+	(*ArchiveStanding)(nil),   // 30: tallylog.ArchiveStanding
 }
 var file_snapshot_proto_depIdxs = []int32{
 	2,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
 	9,  // 1: tallylog.StateSnapshot.topics:type_name -> tallylog.TopicSnapshot
 	10, // 2: tallylog.StateSnapshot.producers:type_name -> tallylog.ProducersSnapshot
 	13, // 3: tallylog.StateSnapshot.retention:type_name -> tallylog.RetentionSnapshot
-	17, // 4: tallylog.StateSnapshot.groups:type_name -> tallylog.GroupsSnapshot
+	18, // 4: tallylog.StateSnapshot.groups:type_name -> tallylog.GroupsSnapshot
 	1,  // 5: tallylog.StateSnapshot.writers:type_name -> tallylog.WriterSnapshot
-	18, // 6: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
+	19, // 6: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
 	7,  // 7: tallylog.ControlSnapshot.streams:type_name -> tallylog.StreamSnapshot
 	8,  // 8: tallylog.ControlSnapshot.used:type_name -> tallylog.UsedRequests
-	19, // 9: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
-	19, // 10: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
-	19, // 11: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
-	20, // 12: tallylog.ControlSnapshot.history:type_name -> tallylog.AppliedChange
+	20, // 9: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
+	20, // 10: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
+	20, // 11: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
+	21, // 12: tallylog.ControlSnapshot.history:type_name -> tallylog.AppliedChange
 	5,  // 13: tallylog.ControlSnapshot.clock:type_name -> tallylog.ClockSnapshot
-	21, // 14: tallylog.ControlSnapshot.recoveries:type_name -> tallylog.Recovery
+	22, // 14: tallylog.ControlSnapshot.recoveries:type_name -> tallylog.Recovery
 	4,  // 15: tallylog.ControlSnapshot.revocation_rooms:type_name -> tallylog.RevocationRoom
 	3,  // 16: tallylog.ControlSnapshot.disks:type_name -> tallylog.DiskReport
-	22, // 17: tallylog.ControlSnapshot.dictionaries:type_name -> tallylog.Dictionary
-	23, // 18: tallylog.DiskReport.room:type_name -> tallylog.Room
+	23, // 17: tallylog.ControlSnapshot.dictionaries:type_name -> tallylog.Dictionary
+	24, // 18: tallylog.DiskReport.room:type_name -> tallylog.Room
 	6,  // 19: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
-	24, // 20: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	25, // 21: tallylog.TopicSnapshot.splits:type_name -> tallylog.Split
+	25, // 20: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	26, // 21: tallylog.TopicSnapshot.splits:type_name -> tallylog.Split
 	11, // 22: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
 	12, // 23: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	24, // 24: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	26, // 25: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	25, // 24: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	27, // 25: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
 	14, // 26: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
 	14, // 27: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
 	14, // 28: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
 	15, // 29: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
 	14, // 30: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
-	16, // 31: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	17, // 31: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
 	14, // 32: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
 	14, // 33: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
-	27, // 34: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
-	28, // 35: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
+	28, // 34: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
+	29, // 35: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
 	14, // 36: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
-	29, // 37: tallylog.TopicHistory.archives:type_name -> tallylog.ArchiveStanding
+	30, // 37: tallylog.TopicHistory.archives:type_name -> tallylog.ArchiveStanding
 	14, // 38: tallylog.TopicHistory.arrivals:type_name -> tallylog.RetentionMark
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	16, // 39: tallylog.TopicHistory.dues:type_name -> tallylog.Dues
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }
@@ -2047,13 +2115,14 @@ func file_snapshot_proto_init() {
 	file_cluster_proto_init()
 	file_group_proto_init()
 	file_request_proto_init()
+	file_snapshot_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshot_proto_rawDesc), len(file_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
