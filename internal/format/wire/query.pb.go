@@ -94,6 +94,7 @@ type Query struct {
 	//	*Query_SealOf
 	//	*Query_Listing
 	//	*Query_StartOf
+	//	*Query_Ranges
 	Question      isQuery_Question `protobuf_oneof:"question"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -265,6 +266,15 @@ func (x *Query) GetStartOf() string {
 	return ""
 }
 
+func (x *Query) GetRanges() *OffsetsQuery {
+	if x != nil {
+		if x, ok := x.Question.(*Query_Ranges); ok {
+			return x.Ranges
+		}
+	}
+	return nil
+}
+
 type isQuery_Question interface {
 	isQuery_Question()
 }
@@ -317,6 +327,11 @@ type Query_StartOf struct {
 	StartOf string `protobuf:"bytes,22,opt,name=start_of,json=startOf,proto3,oneof"` // a group; only the last release asks, and the answer is empty
 }
 
+type Query_Ranges struct {
+	// Each lane's start and then its end, once the broker has executed every block that it had accepted when it was asked.
+	Ranges *OffsetsQuery `protobuf:"bytes,50,opt,name=ranges,proto3,oneof"`
+}
+
 func (*Query_Offsets) isQuery_Question() {}
 
 func (*Query_Records) isQuery_Question() {}
@@ -340,6 +355,8 @@ func (*Query_SealOf) isQuery_Question() {}
 func (*Query_Listing) isQuery_Question() {}
 
 func (*Query_StartOf) isQuery_Question() {}
+
+func (*Query_Ranges) isQuery_Question() {}
 
 // ListingQuery asks whose archives a topic lists, as of any block from a time on. There need be no such topic.
 type ListingQuery struct {
@@ -1043,6 +1060,7 @@ type QueryAnswer struct {
 	Unarchived    bool        `protobuf:"varint,33,opt,name=unarchived,proto3" json:"unarchived,omitempty"` // with trimmed: another broker's archive may have it
 	TimeSteps     []*TimeStep `protobuf:"bytes,40,rep,name=time_steps,json=timeSteps,proto3" json:"time_steps,omitempty"`
 	HasTimeSteps  bool        `protobuf:"varint,41,opt,name=has_time_steps,json=hasTimeSteps,proto3" json:"has_time_steps,omitempty"` // with a listing: they are all there, which the fifth release never says
+	Version       uint64      `protobuf:"varint,50,opt,name=version,proto3" json:"version,omitempty"`                                 // of the configuration, with ranges
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,6 +1219,13 @@ func (x *QueryAnswer) GetHasTimeSteps() bool {
 		return x.HasTimeSteps
 	}
 	return false
+}
+
+func (x *QueryAnswer) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // EventFacts is an event, where it came from, and the rest of what its producer signed.
@@ -1375,7 +1400,7 @@ const file_query_proto_rawDesc = "" +
 	"\vquery.proto\x12\btallylog\x1a\rcluster.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\x1a\x0esnapshot.proto\"B\n" +
 	"\tQueryCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xfb\x04\n" +
+	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xad\x05\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06attest\x18\x02 \x01(\bR\x06attest\x12\x1d\n" +
@@ -1396,7 +1421,8 @@ const file_query_proto_rawDesc = "" +
 	"dictionary\x12\x19\n" +
 	"\aseal_of\x18  \x01(\rH\x00R\x06sealOf\x122\n" +
 	"\alisting\x18! \x01(\v2\x16.tallylog.ListingQueryH\x00R\alisting\x12\x1b\n" +
-	"\bstart_of\x18\x16 \x01(\tH\x00R\astartOfB\n" +
+	"\bstart_of\x18\x16 \x01(\tH\x00R\astartOf\x120\n" +
+	"\x06ranges\x182 \x01(\v2\x16.tallylog.OffsetsQueryH\x00R\x06rangesB\n" +
 	"\n" +
 	"\bquestion\"8\n" +
 	"\fListingQuery\x12\x14\n" +
@@ -1453,7 +1479,7 @@ const file_query_proto_rawDesc = "" +
 	"\aRenewal\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x123\n" +
 	"\tstatement\x18\x02 \x01(\v2\x15.tallylog.AttestationR\tstatement\x124\n" +
-	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\xb7\x05\n" +
+	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\xd1\x05\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -1479,7 +1505,8 @@ const file_query_proto_rawDesc = "" +
 	"unarchived\x121\n" +
 	"\n" +
 	"time_steps\x18( \x03(\v2\x12.tallylog.TimeStepR\ttimeSteps\x12$\n" +
-	"\x0ehas_time_steps\x18) \x01(\bR\fhasTimeSteps\"\xc6\x03\n" +
+	"\x0ehas_time_steps\x18) \x01(\bR\fhasTimeSteps\x12\x18\n" +
+	"\aversion\x182 \x01(\x04R\aversion\"\xc6\x03\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
@@ -1555,30 +1582,31 @@ var file_query_proto_depIdxs = []int32{
 	11, // 6: tallylog.Query.renew:type_name -> tallylog.Renewal
 	14, // 7: tallylog.Query.dictionary:type_name -> tallylog.Dictionary
 	2,  // 8: tallylog.Query.listing:type_name -> tallylog.ListingQuery
-	4,  // 9: tallylog.ReadershipQuery.event:type_name -> tallylog.EventQuery
-	6,  // 10: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
-	15, // 11: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
-	8,  // 12: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
-	12, // 13: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
-	16, // 14: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
-	10, // 15: tallylog.Renewal.statement:type_name -> tallylog.Attestation
-	16, // 16: tallylog.Renewal.attestations:type_name -> tallylog.Signed
-	17, // 17: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
-	18, // 18: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
-	8,  // 19: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
-	13, // 20: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
-	19, // 21: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
-	20, // 22: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
-	21, // 23: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
-	22, // 24: tallylog.QueryAnswer.readership:type_name -> tallylog.Readership
-	14, // 25: tallylog.QueryAnswer.dictionary:type_name -> tallylog.Dictionary
-	23, // 26: tallylog.QueryAnswer.time_steps:type_name -> tallylog.TimeStep
-	14, // 27: tallylog.EventFacts.dictionary:type_name -> tallylog.Dictionary
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	5,  // 9: tallylog.Query.ranges:type_name -> tallylog.OffsetsQuery
+	4,  // 10: tallylog.ReadershipQuery.event:type_name -> tallylog.EventQuery
+	6,  // 11: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
+	15, // 12: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
+	8,  // 13: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
+	12, // 14: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
+	16, // 15: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
+	10, // 16: tallylog.Renewal.statement:type_name -> tallylog.Attestation
+	16, // 17: tallylog.Renewal.attestations:type_name -> tallylog.Signed
+	17, // 18: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
+	18, // 19: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
+	8,  // 20: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
+	13, // 21: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
+	19, // 22: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
+	20, // 23: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
+	21, // 24: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
+	22, // 25: tallylog.QueryAnswer.readership:type_name -> tallylog.Readership
+	14, // 26: tallylog.QueryAnswer.dictionary:type_name -> tallylog.Dictionary
+	23, // 27: tallylog.QueryAnswer.time_steps:type_name -> tallylog.TimeStep
+	14, // 28: tallylog.EventFacts.dictionary:type_name -> tallylog.Dictionary
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1605,6 +1633,7 @@ func file_query_proto_init() {
 		(*Query_SealOf)(nil),
 		(*Query_Listing)(nil),
 		(*Query_StartOf)(nil),
+		(*Query_Ranges)(nil),
 	}
 	file_query_proto_msgTypes[7].OneofWrappers = []any{}
 	file_query_proto_msgTypes[13].OneofWrappers = []any{}
