@@ -31,6 +31,7 @@ type Batch struct {
 	cursor  []byte         // nil to keep the last
 	short   [32]byte       // holds a short cursor, so that setting one allocates nothing
 	runs    *batch.Trailer // nil unless its events are numbered
+	fixed   []*fixedSend   // nil unless a split must not move them
 	size    int
 	saved   int // by packing, which is undone if the topic turns private
 	lanes   []uint32
@@ -69,6 +70,7 @@ type Ticket struct {
 	Batch      *Batch
 	start, end int
 	firstRun   int
+	fixed      *fixedSend
 }
 
 // Done closes once the outcome is final.
@@ -79,6 +81,11 @@ func (t Ticket) Done() <-chan struct{} { return t.Batch.done }
 func (t Ticket) Outcome() (lanes []uint32, offsets []uint64, err error) {
 	if t.Batch.err != nil {
 		return nil, nil, t.Batch.err
+	}
+	if t.fixed != nil {
+		if t.start, t.end = t.fixed.start, t.fixed.end; t.fixed.moved {
+			return nil, nil, ErrMoved
+		}
 	}
 	return t.Batch.lanes[t.start:t.end], t.Batch.offsets[t.start:t.end], nil
 }
@@ -148,6 +155,10 @@ func savedBy(events []lane.Fields) (bytes int) {
 }
 
 func (bf *buffer) add(cursor []byte, runs *batch.Trailer, events []lane.Fields) (Ticket, <-chan struct{}, error) {
+	return bf.addAs(nil, cursor, runs, events)
+}
+
+func (bf *buffer) addAs(fixed *fixedSend, cursor []byte, runs *batch.Trailer, events []lane.Fields) (Ticket, <-chan struct{}, error) {
 	size, err := sizeWith(cursor, runs, events)
 	if err != nil {
 		return Ticket{}, nil, err
@@ -164,7 +175,10 @@ func (bf *buffer) add(cursor []byte, runs *batch.Trailer, events []lane.Fields) 
 		return Ticket{}, bf.room, nil
 	}
 	saved := savedBy(events)
-	b, fresh := bf.open(size+saved, len(events), topicOf(events), runs)
+	b, fresh := bf.open(size+saved, len(events), topicOf(events), runs, fixed != nil)
+	if fixed != nil {
+		fixed.start, fixed.end, b.fixed = len(b.lanes), len(b.lanes)+len(events), append(b.fixed, fixed)
+	}
 	for i := range events {
 		b.builder.Add(&events[i])
 		b.lanes, b.choices = append(b.lanes, events[i].Lane.Number), append(b.choices, events[i].Choice)
@@ -184,7 +198,7 @@ func (bf *buffer) add(cursor []byte, runs *batch.Trailer, events []lane.Fields) 
 	if fresh && (!bf.awaited || len(bf.batches) > 1) || b.size >= fullBytes {
 		bf.wake()
 	}
-	return Ticket{b, len(b.lanes) - len(events), len(b.lanes), b.join(runs)}, nil, nil
+	return Ticket{b, len(b.lanes) - len(events), len(b.lanes), b.join(runs), fixed}, nil, nil
 }
 
 // topicOf returns the topic of all the events, or 0 if there is no one such topic.
@@ -199,10 +213,10 @@ func topicOf(events []lane.Fields) (topic wire.TopicID) {
 }
 
 // open returns a batch with room for so many more plain bytes and events of a topic.
-func (bf *buffer) open(size, events int, topic wire.TopicID, runs *batch.Trailer) (b *Batch, fresh bool) {
+func (bf *buffer) open(size, events int, topic wire.TopicID, runs *batch.Trailer, fixed bool) (b *Batch, fresh bool) {
 	if n := len(bf.batches); n > 0 {
 		b = bf.batches[n-1]
-		if b.size < fullBytes && bf.fits(b, size, events) && b.takes(runs) {
+		if b.size < fullBytes && bf.fits(b, size, events) && b.takes(runs) && fixed == (b.fixed != nil) {
 			if events == 0 || topic != 0 && topic == b.topic {
 				return b, false
 			} else if len(b.lanes)+events <= maxMixed {

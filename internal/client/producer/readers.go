@@ -117,7 +117,7 @@ func (p *Producer) remake(c *identity.Cluster, b *Batch) (*batch.Builder, error)
 	if err != nil {
 		return nil, err
 	}
-	again := batch.NewBuilder(size)
+	again, events := batch.NewBuilder(size), b.dropMoved(events)
 	for i := range events {
 		again.Add(&events[i])
 		b.lanes[i] = events[i].Lane.Number
