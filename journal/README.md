@@ -52,6 +52,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [settling](decisions/settling.md) | Outboxes go by position, and books are fenced by epoch |
 | [kafka](decisions/kafka.md) | The gateway keeps no event or offset on disk |
 | [kafka-runs](decisions/kafka-runs.md) | Execution numbers Kafka's batches, and a gateway remembers nothing |
+| [kafka-refusals](decisions/kafka-refusals.md) | The gateway refuses a producer's batch where it used to guess |
 | [kafka-callers](decisions/kafka-callers.md) | A fetch counts for its caller, records have no epoch, and the operator accepts each recovery |
 | [kafka-users-and-groups](decisions/kafka-users-and-groups.md) | An unknown group is the member's own, and each user has a profile |
 | [exactly-once](decisions/exactly-once.md) | A commit rides in the batch of its results |

@@ -58,7 +58,6 @@ var apis = map[kmsg.Key]api{
 func (c call) begin(ctx context.Context, request kmsg.Request, body []byte) (func(context.Context) kmsg.Response, error) {
 	key, version := kmsg.Key(request.Key()), request.GetVersion()
 	c.metrics.requests.WithLabelValues(key.Name()).Inc()
-	c.askedMetadata = c.askedMetadata || key == kmsg.Metadata
 	switch {
 	case key == kmsg.ApiVersions:
 		c.noteSoftware(request.(*kmsg.ApiVersionsRequest), body)

@@ -9,28 +9,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
-
-func TestPaymentThatEqualsAFailedOneEvenInATimestampOfThePresentIsNotLost(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) { payTwiceUnderOneSequence(t, time.Now().UnixMilli()) })
-}
-
-func TestRetryThatIsDatedAnewLearnsItsOffset(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1})
-		for millis := range int64(3) {
-			wantOffset(t, r.dial("p").append(dated(millis, inEpoch(0, 0, 0, "pay 10"))), 0)
-			r.crash()
-		}
-		r.wantLane("pay 10")
-	})
-}
 
 // The client had the first answer, and sends what it would if it had not.
 func TestEqualOfAnAcknowledgedRecordIsStoredInANewEpochOnAnotherConnection(t *testing.T) {
@@ -57,28 +39,6 @@ func TestCommitIsNotCreditedToAnEpochInWhichTheProgramHandledNothing(t *testing.
 		c.one(0)
 		c.commit(1)
 		r.wantCommitted(0)
-	})
-}
-
-func TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.dial("p").produce(7, 0, 0, "pay 10")
-		r.dial("p").produce(8, 0, 0, "pay 10")
-		r.wantStored("pay 10")
-	})
-}
-
-func TestRecordFromOverFiveBatchesBackIsNotStoredAgainInANewEpoch(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r, values := newRig(t, tallytest.Config{Lanes: 1}, quietly), []string{"a", "b", "c", "d", "e", "f"}
-		for sequence, value := range values {
-			r.dial("p").produce(7, 0, int32(sequence), value)
-		}
-		r.dial("p").append(inEpoch(1, 0, 0, "a"))
-		r.wantLane(values...)
 	})
 }
 
@@ -114,16 +74,6 @@ func TestAGroupWithAnEndHoldsUpNoOtherGroupOfItsClientID(t *testing.T) {
 		live := r.join("same", "live")
 		records, _ := live.fetch(3, 1, fetchWait)
 		live.only(3, records)
-	})
-}
-
-// KafkaJS gives a failed send's sequences to its next records. With no keys, those may be the same send, dealt otherwise.
-func TestPaymentThatFollowsAFailedOneUnderItsSequenceIsStored(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		wantOffset(t, r.dial("p").append(likeKafkaJS(dated(10, inEpoch(0, 0, 0, "pay 1")))), 0)
-		wantOffset(t, r.dial("p").append(likeKafkaJS(dated(11, inEpoch(0, 0, 0, "pay 2")))), 1)
 	})
 }
 
@@ -179,32 +129,6 @@ func TestAConsumerThatIsCutOffForAMinuteIsNotLedIntoAGroupThatWasMadeAgain(t *te
 	})
 }
 
-// kafka-go does that behind a balancer.
-func TestUnnumberedBatchesThroughTwoGatewaysAtOnceKeepTheirOrderAcrossASplit(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.propose(tallylog.SplitTopic(topic, 2))
-		other := r.beside().dial("p")
-		other.produce(-1, 0, -1, keyIn(1, 2)+"first")
-		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 2)+"third"))
-		other.produce(-1, 0, -1, keyIn(1, 2)+"second")
-		r.wantLane("first", "third")
-	})
-}
-
-// One kafka-go writer with a backlog sends the same.
-func TestAProducerThatHasYetToLearnOfASplitIsNotRefusedForANamesake(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.propose(tallylog.SplitTopic(topic, 2))
-		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 4)+"knows"))
-		wantOffset(t, r.beside().dial("p").produce(-1, 0, -1, keyIn(3, 4)+"another key"), -1)
-		wantOffset(t, r.dial("p").append(dated(1, produceRequest(-1, 0, -1, keyIn(1, 4)+"made since"))), -1)
-	})
-}
-
 // In a private topic, an id that is not random has no notes.
 func TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpochOfAnIDThatIsNotRandom(t *testing.T) {
 	known.Bug(t)
@@ -218,28 +142,6 @@ func TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpochOfAnIDThatIsNotRandom
 func TestFetchesCountOnAnyConnectionAndThroughAnEagerRebalance(t *testing.T) {
 	known.Bug(t)
 	fetchThroughAnEagerRebalance(t, func(_ *rig, c *classic) *wire { return c.wire })
-}
-
-func TestKafkaJSsRetryOfABackdatedRecordLearnsItsOffset(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		for range 2 {
-			wantOffset(t, r.dial("p").append(likeKafkaJS(dated(10, inEpoch(0, 0, 0, "rent 900")))), 0)
-			r.crash()
-		}
-	})
-}
-
-// Another producer's record stands for a first try that the cluster has forgotten.
-func TestARetryAfterADayThatIsDatedAnewIsStoredOnce(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.fill(0, tallylog.Event{Timestamp: time.Now().Add(-25 * time.Hour), Value: []byte("pay 10")})
-		r.sendAs(appender.NewEnrolledID(7), 0, 0, 5, time.Now(), "pay 10")
-		r.wantLane("pay 10")
-	})
 }
 
 // Its commitOffsets stops the consumer at any error that is not to be retried.
@@ -259,14 +161,6 @@ func TestKafkaJSGetsNoFatalRefusalAfterASlowHandlerOrManyRetries(t *testing.T) {
 func TestEndsThatAClientWithNoNameAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged(t *testing.T) {
 	known.Bug(t)
 	askEndsOfNewLanes(t, "")
-}
-
-func TestAProducerFromBeforeTheSixthRulesBeginsAPartitionWithBackdatedRecords(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		wantCode(t, r.sendAs(appender.NewProducerID(7), 0, 0, 0, time.UnixMilli(10), "backdated"), nil)
-	})
 }
 
 // The other group's fetches look like a leap of this one's.

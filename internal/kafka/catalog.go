@@ -29,11 +29,9 @@ type topic struct {
 	name   string
 	id     [16]byte
 	counts atomic.Pointer[[]uint32] // of lanes: the present one, and then all that it may have had
-	// unsplit is the last time at which it is known to have had fewer, or zero.
-	unsplit atomic.Pointer[time.Time]
-	ranges  cached[[]tallylog.LaneRange]
-	fences  cached[[]*fence]
-	stamps  stamps
+	ranges cached[[]tallylog.LaneRange]
+	fences cached[[]*fence]
+	stamps stamps
 }
 
 func (t *topic) lanes() int32 { return int32((*t.counts.Load())[0]) }
@@ -52,7 +50,6 @@ type view struct {
 	member   string // the gateway's
 	recovery string // the last one
 	topics   map[string]*topic
-	asked    time.Time
 }
 
 // catalog keeps the latest view. It is safe for concurrent use.
@@ -75,9 +72,8 @@ func newCatalog(config Config, voted *sync.Map) *catalog {
 // describe runs once at a time.
 func (c *catalog) describe(ctx context.Context) (*view, error) {
 	v, _, err := blocking.InOneHistory(ctx, blocking.Of(c.client), func(ctx context.Context) (*view, error) {
-		asked := time.Now()
 		info, err := c.client.DescribeCluster(ctx)
-		return &view{info, c.client.Member(), pool.RecoveryOf(c.client), map[string]*topic{}, asked}, err
+		return &view{info, c.client.Member(), pool.RecoveryOf(c.client), map[string]*topic{}}, err
 	})
 	if err != nil {
 		return nil, err
@@ -92,8 +88,6 @@ func (c *catalog) describe(ctx context.Context) (*view, error) {
 		t, counts := last.topics[config.Name], lane.Counts(blocking.Of(c.client).Cluster().TopicNamed(config.Name))
 		if t == nil {
 			t = c.newTopic(v, config)
-		} else if t.lanes() < int32(counts[0]) {
-			t.unsplit.Store(new(last.asked))
 		}
 		t.counts.Store(&counts)
 		v.topics[config.Name] = t
@@ -109,7 +103,6 @@ func (c *catalog) describe(ctx context.Context) (*view, error) {
 func (c *catalog) newTopic(v *view, config tallylog.TopicConfig) *topic {
 	id := sha256.Sum256([]byte(v.Fingerprint + config.Name))
 	t := &topic{name: config.Name, id: [16]byte(id[:])}
-	t.unsplit.Store(new(time.Time))
 	t.ranges.timeout, t.fences.timeout = c.info.timeout, c.info.timeout
 	t.fences.ask = func(ctx context.Context) ([]*fence, error) { return c.fences(ctx, t.name) }
 	t.ranges.ask = func(ctx context.Context) ([]tallylog.LaneRange, error) {

@@ -411,28 +411,28 @@ func TestKcatFromTheEndSkipsNothingForItsGroup(t *testing.T) {
 	r.wantCommitted(0)
 }
 
-func TestKafkaJSSetAsDocumentedStoresKeylessRecordsOnceThroughKills(t *testing.T) {
-	kafkaJSThroughKills(t, promise{once: true, noErrors: true}, "report", "8")
+// Each kill costs it the one send whose answer was lost.
+func TestKafkaJSStoresOnceThroughKills(t *testing.T) {
+	throughKills(t, promise{once: true, mostErrors: 3}, kafkaJSSender("report"))
 }
 
-// It dates each retry anew, which then looks just like its program's next, equal payment.
 func TestKafkaJSThatGivesNoTimestampStoresOnceThroughKills(t *testing.T) {
-	kafkaJSThroughKills(t, promise{once: true}, "report", "8", "undated")
+	throughKills(t, promise{once: true, mostErrors: 3}, kafkaJSSender("report", "undated"))
 }
 
-func TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills(t *testing.T) {
-	known.Race(t)
-	kafkaJSThroughKills(t, promise{once: true, noErrors: true}, "report", "8", "undated")
+// It would send a retry to another partition, with that one's next sequence.
+func TestKafkaJSIsRefusedKeylessRecordsOnSeveralLanes(t *testing.T) {
+	r := newRig(t, tallytest.Config{}, quietly)
+	cmd := r.kafkaJS("report")
+	cmd.Stdin = strings.NewReader(`{"Value":"keyless"}` + "\n" + `{"Key":"k","Value":"keyed"}` + "\n")
+	if out := must(cmd.Output())(t); !strings.Contains(string(out), "failed the validation") {
+		t.Errorf("its program got %s", out)
+	}
+	r.wantStored("keyed")
 }
 
-// It sends a retry to another partition, with that one's next sequence.
-func TestKafkaJSThatNamesNoPartitionStoresKeylessRecordsOnceThroughKills(t *testing.T) {
-	known.Race(t)
-	kafkaJSThroughKills(t, promise{once: true, noErrors: true}, "report")
-}
-
-func kafkaJSThroughKills(t *testing.T, want promise, args ...string) {
-	throughKills(t, want, func(r *rig, payments <-chan payment, report report) {
+func kafkaJSSender(args ...string) sender {
+	return func(r *rig, payments <-chan payment, report report) {
 		reported := make(chan struct{}, 1)
 		p := reporting(r, r.kafkaJS(args...), func(p payment, lane int32, offset int64, err error) {
 			report(p, lane, offset, err)
@@ -446,7 +446,15 @@ func kafkaJSThroughKills(t *testing.T, want promise, args ...string) {
 			}
 		}
 		p.finish(r)
-	})
+	}
+}
+
+func TestKafkaJSThatIsNotIdempotentKeepsEachKeysOrderAcrossASplit(t *testing.T) {
+	unnumberedAcrossASplit(t, kafkaJSSender("report", "unnumbered"))
+}
+
+func TestLibrdkafkaThatIsNotIdempotentKeepsEachKeysOrderAcrossASplit(t *testing.T) {
+	unnumberedAcrossASplit(t, librdkafkaSender("partitioner=murmur2_random"))
 }
 
 func TestKcatReadsUnderAnUnknownGroup(t *testing.T) {

@@ -40,7 +40,6 @@ var errProtocol = errors.New("not a request that can be answered")
 type conn struct {
 	*Gateway
 	number  uint64
-	opened  time.Time
 	socket  net.Conn
 	link    context.Context // ends with the connection
 	origin  string
@@ -54,12 +53,11 @@ type conn struct {
 	orderly  atomic.Bool     // its end is not to be a reset
 
 	// These belong to the reading goroutine.
-	appends       *appender.Conn
-	givenName     string // of its library, if any
-	givenVersion  string
-	warned        bool // of keys with acks=0
-	askedMetadata bool
-	turnedAway    bool // it has failed to sign in
+	appends      *appender.Conn
+	givenName    string // of its library, if any
+	givenVersion string
+	warned       bool // of keys with acks=0
+	turnedAway   bool // it has failed to sign in
 
 	// These belong to the answering one.
 	// member is the consumer whose id it last carried. That does not make its fetches that one's.
@@ -89,7 +87,7 @@ type turn struct {
 func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 	link, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	c := &conn{Gateway: g, number: g.accepted.Add(1), opened: time.Now(), socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined)}
+	c := &conn{Gateway: g, number: g.accepted.Add(1), socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined)}
 	c.process, c.soughtBack = sync.OnceValue(c.findProcess), map[int32]uint64{}
 	context.AfterFunc(link, c.close)
 	defer context.AfterFunc(stopping, func() { c.stopReading(hangUp) })()

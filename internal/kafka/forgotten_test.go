@@ -1,11 +1,9 @@
 package kafka_test
 
 import (
-	"encoding/binary"
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -34,43 +32,42 @@ func TestAForgottenProducerGoesOnOnlyWithRecordsThatAreTooNewToBeRetries(t *test
 	})
 }
 
-func TestARetryOfWhatTheFourthReleasesGatewayStoredIsNotStoredAgain(t *testing.T) {
+// Gateways of the fourth release took ids from the clock, and those of the fifth set bit 62.
+func TestAProducerFromBeforeTheSixthRulesMustBeReplaced(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		r, then := newRig(t, tallytest.Config{Lanes: 2}, quietly), time.Now()
-		id, be := then.UnixNano(), binary.BigEndian
-		cursor := be.AppendUint64(append(be.AppendUint64([]byte{2}, uint64(id)), 0, 0), xxhash.Sum64String(topic))
-		cursor = append(be.AppendUint64(append(cursor, make([]byte, 2+40)...), uint64(then.UnixMilli())), make([]byte, 16)...)
-		cursor = append(append(cursor, 0, 0, 1, 0, 0, 1), make([]byte, 3*55)...)
-		old := must(r.cluster.Client(0).OpenProducer(t.Context(), "kafka.host.0"))(t)
-		events := []tallylog.Event{{Topic: topic, Lane: new(0), Value: []byte("a")}, {Topic: topic, Lane: new(1), Value: []byte("b")}}
-		must(must(old.Send(t.Context(), cursor, events...))(t).Wait(t.Context()))(t)
-
-		wantCode(t, r.sendAs(id, 0, 0, 0, then, "a"), kerr.UnknownServerError)
-		wantCode(t, r.sendAs(id, 1, 0, 0, then, "a"), kerr.UnknownServerError)
-		wantCode(t, r.sendAs(id, 2, 0, 0, time.Now(), "c"), nil)
-		wantCode(t, r.sendAs(id, 0, 1, 1, then, "d"), nil)
-		_, _ = old.Send(t.Context(), cursor, events...)
-		if old.Close(t.Context()) == nil {
-			t.Error("the old gateway's session could still append")
+		var log logged
+		r := newRig(t, tallytest.Config{Lanes: 1}, log.instead)
+		for _, id := range []int64{time.Now().UnixNano(), 1<<62 | 7, 1<<62 | 1<<61 | 7} {
+			for sequence := range int32(2) {
+				wantCode(t, r.sendAs(id, 0, 0, sequence, time.Now(), "may be stored"), kerr.UnknownServerError)
+			}
 		}
-		r.wantStored("a", "b", "c", "d")
+		if r.wantStored(); !log.has("through a new producer") {
+			t.Error("the log does not say what to do")
+		}
 	})
 }
 
-func TestAPartitionsFirstBatchThatIsRetriedAfterADayIsStoredOnce(t *testing.T) {
-	retryFirstBatchAfterADay(t, appender.NewEnrolledID(7))
-}
-
-func TestAFirstBatchFromBeforeTheSixthRulesThatIsRetriedAfterADayIsStoredOnce(t *testing.T) {
-	retryFirstBatchAfterADay(t, appender.NewProducerID(7))
+func TestKafkaJSsRetryAfterADayIsNotStoredThoughItIsDatedAnew(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		send := func(id int64, sequence int32, value string) int16 {
+			return r.dial("p").append(likeKafkaJS(dated(time.Now().UnixMilli(), produceRequest(id, 0, sequence, value)))).ErrorCode
+		}
+		for _, sequence := range []int32{0, 5} {
+			wantCode(t, send(appender.NewProducerID(7), sequence, "retried"), kerr.UnknownServerError)
+		}
+		wantCode(t, send(r.newProducerID(), 0, "its successor's"), nil)
+		r.wantLane("its successor's")
+	})
 }
 
 // Another producer's equal record stands for a first try that the cluster has forgotten.
-func retryFirstBatchAfterADay(t *testing.T, id int64) {
+func TestAPartitionsFirstBatchThatIsRetriedAfterADayIsStoredOnce(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r, yesterday := newRig(t, tallytest.Config{Lanes: 1}, quietly), time.Now().Add(-25*time.Hour).Truncate(time.Millisecond)
 		r.fill(0, tallylog.Event{Timestamp: yesterday, Value: []byte("pay 10")})
-		r.sendAs(id, 0, 0, 0, yesterday, "pay 10")
+		r.sendAs(appender.NewProducerID(7), 0, 0, 0, yesterday, "pay 10")
 		r.wantLane("pay 10")
 	})
 }

@@ -8,7 +8,8 @@
 //
 // An idempotent producer's batch that is not its next gets one of these:
 //
-//   - The offset of one of the last five, if it has that one's sequences, keys, values, headers and timestamps.
+//   - The offset of one of the last five, if it has that one's sequences, keys, values, headers and timestamps,
+//     and its client is not one that may be KafkaJS.
 //   - NOT_ENOUGH_REPLICAS, which clients retry, if it follows one that must be retried, or is KafkaJS's
 //     first with a stored one's sequence and other records.
 //   - OUT_OF_ORDER_SEQUENCE_NUMBER, if it has used sequences otherwise, or leaves a gap.
@@ -77,8 +78,8 @@ type Config struct {
 	// that order does not matter. See journal/decisions/switches.md.
 	AnyLane bool
 	// Partitions hides some topics' splits from clients, so that no producer has a key's records queued in two partitions.
-	// It is off, since those topics cannot then be read here. Turn it on for producers that are not idempotent,
-	// or that must not pause as they learn of a split. See journal/decisions/splits.md.
+	// It is off, since those topics cannot then be read here. Turn it on for idempotent producers that must not
+	// pause as they learn of a split. Any other is refused the keys that have moved. See journal/decisions/splits.md.
 	Partitions    map[string]int
 	UnknownGroups UnknownGroups
 	// Timeout bounds each wait for the cluster, and that for the last answers at a stop.

@@ -18,17 +18,19 @@ func (r *rig) java(args ...string) *exec.Cmd {
 	return exec.CommandContext(r.Context(), "java", append([]string{"testdata/Client.java", r.address, topic}, args...)...)
 }
 
-func javaSend(r *rig, payments <-chan payment, report report) {
-	p := reporting(r, r.java("produce"), report)
-	for payment := range payments {
-		fmt.Fprintf(p.input, "%s:%s\n", payment.Key, payment.Value)
+func javaSender(idempotent bool) sender {
+	return func(r *rig, payments <-chan payment, report report) {
+		p := reporting(r, r.java("produce", fmt.Sprint(idempotent)), report)
+		for payment := range payments {
+			fmt.Fprintf(p.input, "%s:%s\n", payment.Key, payment.Value)
+		}
+		p.finish(r)
 	}
-	p.finish(r)
 }
 
 func javaFamily(assignor string) family {
 	produce := func(j *journal, payments <-chan payment) {
-		javaSend(j.rig, payments, func(p payment, lane int32, offset int64, err error) {
+		javaSender(true)(j.rig, payments, func(p payment, lane int32, offset int64, err error) {
 			if j.acknowledged(p, lane, offset); err != nil {
 				j.Errorf("%s: %v", p.Value, err)
 			}
@@ -48,7 +50,11 @@ func TestJavaCooperativeKeepsEveryPromise(t *testing.T) {
 }
 
 func TestJavaIsToldTrueOffsetsThroughKills(t *testing.T) {
-	throughKills(t, promise{once: true, noErrors: true}, javaSend)
+	throughKills(t, promise{once: true, noErrors: true}, javaSender(true))
+}
+
+func TestJavaThatIsNotIdempotentKeepsEachKeysOrderAcrossASplit(t *testing.T) {
+	unnumberedAcrossASplit(t, javaSender(false))
 }
 
 func TestJavaExampleSendsAndSettles(t *testing.T) {

@@ -18,7 +18,6 @@ import (
 	kafkago "github.com/segmentio/kafka-go"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -175,22 +174,11 @@ func TestKafkaGoWithOneClientIDKeepsEveryPromise(t *testing.T) {
 	}})
 }
 
-// The writer has the settings that docs/kafka.md gives "for keys". Nothing fails, and nothing is retried.
 func TestKafkaGoWriterSetForKeysKeepsEachKeysOrder(t *testing.T) {
-	kafkaGoKeepsOrder(t, kafkago.RequireAll)
-}
-
-// It writes one lane's batches to several connections, and nothing in them says which came first.
-func TestKafkaGoWriterWithItsDefaultAcksKeepsEachKeysOrder(t *testing.T) {
-	known.Race(t)
-	kafkaGoKeepsOrder(t, kafkago.RequireNone)
-}
-
-func kafkaGoKeepsOrder(t *testing.T, acks kafkago.RequiredAcks) {
 	const count = 50_000
 	r := newRig(t, tallytest.Config{Lanes: 16})
 	writer := &kafkago.Writer{
-		Addr: kafkago.TCP(r.address), Topic: topic, Transport: r.kafkaGoTransport(), Balancer: kafkago.Murmur2Balancer{}, RequiredAcks: acks,
+		Addr: kafkago.TCP(r.address), Topic: topic, Transport: r.kafkaGoTransport(), Balancer: kafkago.Murmur2Balancer{}, RequiredAcks: kafkago.RequireAll,
 	}
 	var messages []kafkago.Message
 	for i := range count {

@@ -38,6 +38,7 @@ func withoutKeys(send sender) sender {
 // promise is what a client's settings promise beyond true offsets.
 type promise struct {
 	once, noErrors bool
+	mostErrors     int // unless it is 0
 	// writeOnly takes the right to read from the gateway.
 	writeOnly bool
 }
@@ -122,26 +123,28 @@ func throughKills(t *testing.T, want promise, send sender) {
 	if t.Logf("%d were acknowledged, and %d failed", len(acknowledged), len(failures)); wrong > 0 {
 		t.Errorf("%d offsets are wrong", wrong)
 	}
-	if want.noErrors && len(failures) > 0 {
+	if want.noErrors && len(failures) > 0 || want.mostErrors > 0 && len(failures) > want.mostErrors {
 		t.Error(failures[0])
 	}
 	r.wantKeysInTheirLanes(lanes)
 }
 
-func franzSender(r *rig, payments <-chan payment, report report) {
-	client := r.franz()
-	for p := range payments {
-		client.Produce(r.Context(), kgo.KeyStringRecord(p.Key, p.Value), func(sent *kgo.Record, err error) { report(p, sent.Partition, sent.Offset, err) })
+func franzSender(options ...kgo.Opt) sender {
+	return func(r *rig, payments <-chan payment, report report) {
+		client := r.franz(options...)
+		for p := range payments {
+			client.Produce(r.Context(), kgo.KeyStringRecord(p.Key, p.Value), func(sent *kgo.Record, err error) { report(p, sent.Partition, sent.Offset, err) })
+		}
+		_ = client.Flush(r.Context()) // it fails only if the test has
 	}
-	_ = client.Flush(r.Context()) // it fails only if the test has
 }
 
 func TestFranzIsToldTrueOffsetsThroughKills(t *testing.T) {
-	throughKills(t, promise{once: true, noErrors: true}, franzSender)
+	throughKills(t, promise{once: true, noErrors: true}, franzSender())
 }
 
 func TestFranzStoresOnceThroughKillsOfAGatewayThatMayNotRead(t *testing.T) {
-	throughKills(t, promise{once: true, noErrors: true, writeOnly: true}, franzSender)
+	throughKills(t, promise{once: true, noErrors: true, writeOnly: true}, franzSender())
 }
 
 // The packaged unit restarts the gateway after 5 s.

@@ -99,6 +99,9 @@ func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest, size int
 	}
 	topics, names := c.runsOf(ctx, q)
 	held := c.holdEvents(ctx, q, topics, discard, func(decoded int) *loan { return c.heldMemory.ask(int64(size+decoded), c.Gateway, names...) })
+	if discard == nil {
+		c.appends.Screen(slices.Concat(topics...))
+	}
 	var appending sync.WaitGroup
 	for i, runs := range topics {
 		for _, r := range runs {
@@ -125,14 +128,13 @@ func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest, size int
 
 // runsOf returns a request's runs, still with no events, and their topics' names.
 func (c call) runsOf(ctx context.Context, q *kmsg.ProduceRequest) (topics [][]*appender.Run, names []string) {
-	refusal, sender := checkProduce(q), appender.SenderOf(c.origin, c.clientID)
+	refusal := checkProduce(q)
 	for _, t := range q.Topics {
 		var runs []*appender.Run
 		for _, p := range t.Partitions {
 			r := &appender.Run{
 				Numbering: records.NumberingOf(p.Records), Topic: t.Topic, Partition: p.Partition, Err: refusal,
-				Sender: sender, Rebuilds: c.mayBeKafkaJS(q), Renumbers: c.isLibrdkafka(),
-				SoleConnection: c.software != "" || c.askedMetadata, // kafka-go's pooled ones do neither
+				Rebuilds: c.mayBeKafkaJS(q), Renumbers: c.isLibrdkafka(),
 			}
 			if q.Acks == 0 {
 				r.Numbering = records.Unnumbered
@@ -198,11 +200,10 @@ func (c call) decodeRun(q *kmsg.ProduceRequest, decoder *records.Decoder, r *app
 	if r.Events, err = decoder.Decode(raw); err != nil {
 		return err
 	}
-	r.Lanes = t.lanes()
-	r.MayHaveMoved = c.Partitions[t.name] == 0 && (!r.SoleConnection || !c.opened.Before(*t.unsplit.Load()))
+	r.Counts = *t.counts.Load()
 	var misplaced error
 	if !c.AnyLane {
-		misplaced = followKeys(r, *t.counts.Load())
+		misplaced = followKeys(r)
 	}
 	switch {
 	case r.Numbered() && c.mayBeOlderSarama(q):
@@ -222,19 +223,19 @@ func (c call) decodeRun(q *kmsg.ProduceRequest, decoder *records.Decoder, r *app
 }
 
 // followKeys has each keyed record go to its key's lane, if the client chose the partition by some count that the topic has had.
-func followKeys(r *appender.Run, counts []uint32) (misplaced error) {
+func followKeys(r *appender.Run) (misplaced error) {
 	for i := range r.Events {
 		e := &r.Events[i]
 		if e.Key == nil {
 			continue
 		}
-		if choice := lane.ByKey(e.Key); slices.ContainsFunc(counts, func(lanes uint32) bool { return choice.Among(lanes) == uint32(r.Partition) }) {
+		if choice := lane.ByKey(e.Key); slices.ContainsFunc(r.Counts, func(lanes uint32) bool { return choice.Among(lanes) == uint32(r.Partition) }) {
 			e.Choice = choice
 		} else if misplaced == nil {
 			misplaced = fmt.Errorf("a key of partition %d was sent to partition %d, which would break its order: "+
 				"set partitioner=murmur2_random (librdkafka, kcat, confluent-kafka), sarama.NewMurmur2Partitioner (sarama) or "+
 				"kafka.Murmur2Balancer (kafka-go), or keep the default partitioner (Java, franz-go, KafkaJS, kafka-python): %w",
-				choice.Among(counts[0]), r.Partition, kerr.InvalidRecord)
+				choice.Among(r.Counts[0]), r.Partition, kerr.InvalidRecord)
 		}
 	}
 	return misplaced
@@ -253,6 +254,9 @@ func (c call) conclude(ctx context.Context, q *kmsg.ProduceRequest, topics [][]*
 			a.Default()
 			if a.Partition, a.BaseOffset, a.LogStartOffset = r.Partition, r.BaseOffset(), 0; err == nil {
 				err = follow()
+			}
+			if errors.Is(err, appender.ErrUnheardSplit) {
+				c.catalog.info.latest(time.Now())
 			}
 			if errors.Is(err, errUnaccepted) || errors.Is(err, tallylog.ErrHistoryLost) { // it may be a stored batch, or its retry
 				err = fmt.Errorf("%w: %w", kerr.UnknownServerError, err)

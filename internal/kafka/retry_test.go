@@ -199,8 +199,8 @@ func TestEqualRecordsWithOtherTimestampsAreNeitherAcknowledgedNorStored(t *testi
 				request.Version = version
 				return r.dial("p").append(request)
 			}
+			wantOffset(t, send(10), 0)
 			for _, other := range []int64{11, 10 + 28*24*3600*1000} {
-				wantOffset(t, send(10), 0)
 				r.crash()
 				wantCode(t, send(other).ErrorCode, kerr.UnknownServerError)
 			}
@@ -209,15 +209,19 @@ func TestEqualRecordsWithOtherTimestampsAreNeitherAcknowledgedNorStored(t *testi
 	}
 }
 
+// The second may as well be a retry, so it can be neither stored nor acknowledged.
 func TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) { payTwiceUnderOneSequence(t, 0) })
-}
-
-func payTwiceUnderOneSequence(t *testing.T, millis int64) {
-	r, payment := newRig(t, tallytest.Config{Lanes: 1}, quietly), likeKafkaJS(dated(millis, inEpoch(0, 0, 0, "rent 900")))
-	wantOffset(t, r.dial("p").append(payment), 0)
-	if r.dial("p").append(payment).ErrorCode == 0 {
-		r.wantLane("rent 900", "rent 900")
+	for _, age := range []time.Duration{0, 24 * time.Hour} {
+		madeup.Run(t, age.String(), func(t *testing.T) {
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			payment := likeKafkaJS(dated(time.Now().Add(-age).UnixMilli(), inEpoch(0, 0, 0, "rent 900")))
+			wantOffset(t, r.dial("p").append(payment), 0)
+			for range 2 {
+				wantCode(t, r.dial("p").append(payment).ErrorCode, kerr.UnknownServerError)
+				r.crash()
+			}
+			r.wantLane("rent 900")
+		})
 	}
 }
 
@@ -340,7 +344,7 @@ func TestBatchesThatAreSentToTwoGatewaysAtOnceAreStoredOnce(t *testing.T) {
 	})
 }
 
-// That is one which an earlier release served, or which has been idle for a day.
+// That is one which has been idle for a day.
 func TestProducerThatTheClusterDoesNotKnowGoesOnFromItsSequence(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 1})
@@ -577,13 +581,13 @@ func TestInAPrivateTopicOnlyAProducerWithARandomIDHasItsRecordsCompared(t *testi
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, writeOnly(1), quietly)
 		w := r.dial("p")
-		random, older := ask[*kmsg.InitProducerIDResponse](w, &kmsg.InitProducerIDRequest{Version: 4}).ProducerID, time.Now().UnixNano()
-		for offset, id := range []int64{random, older} {
+		random, chosen := r.newProducerID(), int64(7)
+		for offset, id := range []int64{random, chosen} {
 			wantOffset(t, w.produce(id, 0, 0, "a"), int64(offset))
 			wantOffset(t, w.produce(id, 0, 0, "a"), int64(offset))
 		}
 		wantCode(t, w.produce(random, 0, 0, "b").ErrorCode, kerr.OutOfOrderSequenceNumber)
-		wantOffset(t, w.produce(older, 0, 0, "b"), 1) // as in Kafka
+		wantOffset(t, w.produce(chosen, 0, 0, "b"), 1) // as in Kafka
 	})
 }
 
@@ -676,7 +680,7 @@ func TestOnlyABatchThatIsNotStoredIsDenied(t *testing.T) {
 			for _, unstored := range []*kmsg.ProduceRequest{inEpoch(0, 0, 2, "c"), inEpoch(0, 1, 0, "c"), dated(5, inEpoch(1, 0, 0, "c"))} {
 				wantCode(t, w.insist(unstored).ErrorCode, kerr.TopicAuthorizationFailed)
 			}
-			for _, doubtful := range []*kmsg.ProduceRequest{inEpoch(1, 0, 0, "b"), likeKafkaJS(inEpoch(0, 1, 0, "b"))} {
+			for _, doubtful := range []*kmsg.ProduceRequest{inEpoch(1, 0, 0, "b"), likeKafkaJS(inEpoch(0, 1, 0, keyIn(1, 2)+"b"))} {
 				wantCode(t, w.insist(doubtful).ErrorCode, kerr.UnknownServerError)
 			}
 		})

@@ -23,12 +23,14 @@ func (u *undated) request(lane, sequence int32, values ...string) *kmsg.ProduceR
 }
 
 // KafkaJS gives a failed send's sequences to its next records.
-func TestKeyedPaymentThatFollowsAFailedOneUnderItsSequenceIsStored(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		wantOffset(t, r.dial("p").append(likeKafkaJS(dated(10, inEpoch(0, 0, 0, "k:pay 1")))), 0)
-		wantOffset(t, r.dial("p").insist(likeKafkaJS(dated(11, inEpoch(0, 0, 0, "k:pay 2")))), 1)
-	})
+func TestPaymentThatFollowsAFailedOneUnderItsSequenceIsStored(t *testing.T) {
+	for _, key := range []string{"", "k:"} {
+		madeup.Run(t, key, func(t *testing.T) {
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			wantOffset(t, r.dial("p").append(likeKafkaJS(dated(10, inEpoch(0, 0, 0, key+"pay 1")))), 0)
+			wantOffset(t, r.dial("p").insist(likeKafkaJS(dated(11, inEpoch(0, 0, 0, key+"pay 2")))), 1)
+		})
+	}
 }
 
 func TestOnlyTheSendWhoseAnswerWasLostFails(t *testing.T) {
@@ -75,26 +77,45 @@ func TestALateRequestOfAConnectionThatWasLeftLandsBehindNoLaterRecord(t *testing
 	})
 }
 
-func TestAProducerGoesOnFromWhicheverRivalItLearntOf(t *testing.T) {
+func TestNeitherRivalIsAcknowledgedOrStoredAgain(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r, u := newRig(t, tallytest.Config{Lanes: 1}, quietly), new(undated)
 		first := u.request(0, 0, "k:a")
 		r.dial("p").append(first)
 		r.dial("p").insist(u.request(0, 0, "k:b", "k:c"))
 		w := r.dial("p")
-		wantOffset(t, w.append(first), 0)
-		wantCode(t, w.append(u.request(0, 1, "k:b", "k:c")).ErrorCode, kerr.UnknownServerError)
-		wantOffset(t, w.append(u.request(0, 1, "k:d")), 3)
+		for _, repeat := range []*kmsg.ProduceRequest{first, u.request(0, 1, "k:b", "k:c"), u.request(0, 2, "k:a")} {
+			wantCode(t, w.append(repeat).ErrorCode, kerr.UnknownServerError)
+		}
+		wantOffset(t, w.append(u.request(0, 2, "k:d")), 3)
 		r.wantLane("a", "b", "c", "d")
 	})
 }
 
-func TestKeylessRecordsThatARetryDealsOtherwiseBecomeNoRivals(t *testing.T) {
+func TestARequestWithAKeylessRecordThatARetryCouldDealOtherwiseIsRefusedWhole(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		r, u := newRig(t, tallytest.Config{Lanes: 3}, quietly), new(undated)
-		r.dial("p").append(together(u.request(0, 0, "a"), u.request(1, 0, "b")))
-		wantCode(t, r.dial("p").insist(together(u.request(2, 0, "a"), u.request(0, 0, "b"))).ErrorCode, kerr.UnknownServerError)
-		r.wantStored("a", "b")
+		var log logged
+		r, u := newRig(t, tallytest.Config{Lanes: 3}, log.instead), new(undated)
+		w, key := r.dial("p"), keyIn(0, 3)
+		for _, answer := range ask[*kmsg.ProduceResponse](w, together(u.request(0, 0, key+"a"), u.request(1, 0, "b"))).Topics[0].Partitions {
+			wantCode(t, answer.ErrorCode, kerr.InvalidRecord)
+		}
+		wantOffset(t, w.append(u.request(0, 0, key+"keyed")), 0)
+		wantOffset(t, w.append(likeKafkaJS(produceRequest(-1, 1, -1, "not idempotent"))), 0)
+		wantOffset(t, w.produce(8, 2, 0, "another client"), 0)
+		if r.wantStored("keyed", "not idempotent", "another client"); !log.has("Give each record a key") {
+			t.Error("the log does not say why")
+		}
+	})
+}
+
+func TestAKeylessRetryAfterASplitOfOneLaneIsNeitherStoredNorCalledUnstored(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, u := newRig(t, tallytest.Config{Lanes: 1}, quietly), new(undated)
+		wantOffset(t, r.dial("p").append(u.request(0, 0, "a")), 0)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		wantCode(t, r.beside().dial("p").append(u.request(1, 0, "a")).ErrorCode, kerr.UnknownServerError)
+		r.wantStored("a")
 	})
 }
 

@@ -102,7 +102,8 @@ func TestAGatewayThatHidesASplitTakesNoReaders(t *testing.T) {
 		if shown := ask[*kmsg.MetadataResponse](w, &kmsg.MetadataRequest{Version: 4}).Topics[0].Partitions; len(shown) != 2 {
 			t.Errorf("clients are shown %d partitions", len(shown))
 		}
-		wantOffset(t, w.produce(-1, 1, 0, keyIn(3, 4)+"a"), -1)
+		wantOffset(t, w.produce(7, 1, 0, keyIn(3, 4)+"a"), -1)
+		wantCode(t, w.insist(produceRequest(-1, 1, -1, keyIn(3, 4)+"b")).ErrorCode, kerr.InvalidRecord)
 		r.wantPlaces("3/0 a")
 		_, code := w.fetch(0, 1<<20, 0)
 		wantCode(t, code, kerr.TopicAuthorizationFailed)
@@ -228,20 +229,6 @@ func TestAFirstTryThatLandsJustBeforeItsRetryInANewPartitionIsStoredOnce(t *test
 	})
 }
 
-func TestAnUnnumberedBatchFromBeforeASplitNeverLandsBehindALaterOne(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.propose(tallylog.SplitTopic(topic, 2))
-		w, stays, moves := r.dial("p"), keyIn(0, 2), keyIn(1, 2)
-		wantOffset(t, w.produce(-1, 0, -1, moves+"first"), -1)
-		ask[*kmsg.MetadataResponse](w, &kmsg.MetadataRequest{Version: 4})
-		wantOffset(t, w.produce(-1, 1, -1, moves+"third"), 1)
-		wantCode(t, w.produce(-1, 0, -1, moves+"second").ErrorCode, kerr.InvalidRecord)
-		wantOffset(t, w.produce(-1, 0, -1, stays+"other"), 0)
-		wantOffset(t, r.dial("q").produce(-1, 0, -1, moves+"another program's"), -1)
-	})
-}
-
 func TestAnOvertakenBatchThatMayRepeatAStoredOneIsNotCalledUnstored(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
@@ -251,36 +238,6 @@ func TestAnOvertakenBatchThatMayRepeatAStoredOneIsNotCalledUnstored(t *testing.T
 		wantOffset(t, w.insist(inEpoch(0, 1, 0, key+"b")), 1)
 		wantCode(t, w.append(inEpoch(1, 0, 0, key+"a")).ErrorCode, kerr.UnknownServerError)
 		wantCode(t, w.append(dated(5, inEpoch(2, 0, 0, key+"c"))).ErrorCode, kerr.InvalidRecord)
-	})
-}
-
-func TestUnnumberedBatchesOnTwoConnectionsKeepTheirOrderAcrossASplit(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.propose(tallylog.SplitTopic(topic, 2))
-		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 2)+"later"))
-		r.dial("p").produce(-1, 0, -1, keyIn(1, 2)+"earlier")
-		r.wantLane("later")
-	})
-}
-
-func TestAProducerThatHasYetToLearnOfASplitGoesOnBesideOneOfItsClientIDThatHas(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1})
-		r.propose(tallylog.SplitTopic(topic, 2))
-		knows, other, named := r.dial("p"), r.dial("p"), r.dialWith("librdkafka", "2.0.2")
-		wantOffset(t, knows.insist(dated(10, produceRequest(-1, 1, -1, keyIn(1, 4)+"first"))), 0)
-		wantOffset(t, knows.append(dated(12, produceRequest(-1, 1, -1, keyIn(1, 4)+"second"))), 1)
-		var many []string
-		for n := range 20_000 {
-			if key := fmt.Sprint("k", n); tallylog.LaneOfKey([]byte(key), 2) == 1 {
-				many = append(many, key+":")
-			}
-		}
-		wantOffset(t, knows.produce(-1, 1, -1, many...), 2)
-		wantOffset(t, named.append(dated(9, produceRequest(-1, 0, -1, keyIn(1, 4)+"another client"))), -1)
-		wantOffset(t, other.append(dated(9, produceRequest(-1, 0, -1, keyIn(3, 4)+"another key"))), -1)
-		wantOffset(t, named.append(dated(11, produceRequest(-1, 0, -1, keyIn(1, 4)+"made since"))), -1)
 	})
 }
 
@@ -294,50 +251,5 @@ func TestAnEqualSendAfterASplitIsStoredIfItsSequenceShowsThatItIsNew(t *testing.
 			wantOffset(t, w.append(together(u.request(1, sequence, moves), u.request(0, 2+sequence, stays))), int64(sequence))
 		}
 		r.wantStored(slices.Repeat([]string{"fee"}, 8)...)
-	})
-}
-
-func TestUnnumberedBatchesThroughTwoGatewaysKeepTheirOrderAcrossASplit(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.propose(tallylog.SplitTopic(topic, 2))
-		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 2)+"later"))
-		r.beside().dial("p").produce(-1, 0, -1, keyIn(1, 2)+"earlier")
-		r.wantLane("later")
-	})
-}
-
-// kafka-go dates a record as it leaves the queue.
-func TestAnOvertakenBatchIsRefusedWhateverItsDateAndHoweverManyKeysCameBetween(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.propose(tallylog.SplitTopic(topic, 2))
-		w, earlier := r.dial("p"), dated(11, produceRequest(-1, 0, -1, keyIn(1, 2)+"earlier"))
-		wantOffset(t, w.insist(dated(10, produceRequest(-1, 1, -1, keyIn(1, 2)+"later"))), 0)
-		wantCode(t, r.dial("p").append(earlier).ErrorCode, kerr.UnknownServerError)
-		skipIfShort(t)
-		var others []string
-		for n := 0; len(others) < 1<<16; n++ {
-			if key := fmt.Sprint("other", n); tallylog.LaneOfKey([]byte(key), 2) == 1 {
-				others = append(others, key+":")
-			}
-		}
-		wantOffset(t, w.produce(-1, 1, -1, others...), 1)
-		wantCode(t, r.dial("p").append(earlier).ErrorCode, kerr.UnknownServerError)
-	})
-}
-
-func TestAProducerThatStaysAtItsGatewayGoesOnWhileAnotherGatewaysLearnsOfASplit(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1})
-		stays := r.dial("p")
-		stays.greet()
-		time.Sleep(time.Millisecond)
-		ask[*kmsg.MetadataResponse](stays, &kmsg.MetadataRequest{Version: 4})
-		r.propose(tallylog.SplitTopic(topic, 2))
-		wantOffset(t, r.beside().dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 2)+"knows")), 0)
-		r.dial("tool").listGroups() // so that the gateway has heard
-		wantOffset(t, stays.produce(-1, 0, -1, keyIn(1, 2)+"does not"), -1)
-		wantOffset(t, r.dial("q").produce(-1, 0, -1, keyIn(1, 2)+"nor does this"), -1)
 	})
 }

@@ -45,7 +45,7 @@ A stale client's records are placed again by the producer's own logic, and stay 
 | Until none has been moved there since its last try | 86,800, 65,600, 67,800, 21,200 and 78,800. The guess was that librdkafka serves partitions in turn |
 | **Until the old partition has a run with nothing to move, or the client sends nothing else between two tries,** or else for 30 s after a large run and 250 ms after a small one | 0, 0 and 0 |
 
-No record was out of order in any run. The last is still a guess at the client's queues, and does nothing for producers that are not idempotent, since a retry could reorder those. `--partitions` hides the split instead. It is off, because a reader on such a gateway would miss lanes, and so is refused.
+No record was out of order in any run. The last is still a guess at the client's queues, and does nothing for producers that are not idempotent, since a retry could reorder those. Those are now [refused](kafka-refusals.md). `--partitions` hides the split from idempotent ones. It is off, because a reader on such a gateway would miss lanes, and so is refused.
 
 ## Pausing
 

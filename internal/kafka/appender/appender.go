@@ -20,7 +20,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
-	"github.com/tallyway/tallylog/internal/kafka/trace"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -28,15 +27,15 @@ var (
 	// Kafka's answer has only the first offset, and only one batch's offsets are sure to follow it.
 	errTooLarge = fmt.Errorf("a batch may have %d records and just under %d MiB, decompressed and with %d bytes more for each record, and what a private topic adds to each: %w",
 		batch.MaxEvents, batch.MaxBytes>>20, lane.EventOverhead, kerr.MessageTooLarge)
-	errEarlierRules = fmt.Errorf("idempotent producers must wait until the members have run tallylog cluster upgrade: %w", kerr.NotEnoughReplicas)
+	errEarlierRules = fmt.Errorf("%w: %w", errNotUpgraded, kerr.NotEnoughReplicas)
 )
 
 // Appender is safe for concurrent use.
 type Appender struct {
-	clients  *pool.Pool
-	accepted func() error
-	closing  sync.WaitGroup
-	memory
+	clients   *pool.Pool
+	accepted  func() error
+	closing   sync.WaitGroup
+	prints    *prints
 	comparing *semaphore.Weighted
 
 	mu sync.Mutex
@@ -46,7 +45,7 @@ type Appender struct {
 
 // New returns an appender that sends nothing while accepted, which must not wait, returns an error. The caller must close it.
 func New(clients *pool.Pool, accepted func() error) *Appender {
-	return &Appender{clients: clients, memory: newMemory(), accepted: accepted, comparing: semaphore.NewWeighted(maxComparing), unnumbered: map[string]*port{}}
+	return &Appender{clients: clients, prints: newPrints(), accepted: accepted, comparing: semaphore.NewWeighted(maxComparing), unnumbered: map[string]*port{}}
 }
 
 // Close gives the runs that nobody waits for a last chance. Every Conn must be closed by then.
@@ -64,8 +63,6 @@ type port struct {
 	session *Session
 	open    context.Context // ends once no more runs will come
 	shut    func()
-
-	admitting sync.Mutex
 }
 
 func (a *Appender) newPort() *port {
@@ -101,21 +98,16 @@ func (a *Appender) close(p *port) {
 // Conn appends one connection's runs. It is not safe for concurrent use.
 type Conn struct {
 	appender  *Appender
-	opened    time.Time
 	port      *port // for numbered runs
 	writer    *Writer
 	sightings sightings // of that writer
-	cursors   []*cursor // likewise, once they are known
 	moves     *moves
-	// direct has the lanes that splits made, and that unnumbered runs with keys have named.
-	direct map[lane.ID]bool
-	// elsewhere has the traces that it has asked for, and whether each was found.
-	elsewhere map[trace.Trace]bool
+	nudges    map[string]*nudge // by topic
 }
 
 // NewConn costs nothing until it is used. The caller must close it.
 func (a *Appender) NewConn() *Conn {
-	return &Conn{appender: a, opened: time.Now(), moves: newMoves(), direct: map[lane.ID]bool{}, elsewhere: map[trace.Trace]bool{}}
+	return &Conn{appender: a, moves: newMoves(), nudges: map[string]*nudge{}}
 }
 
 // Close frees the connection's session once all its runs have their answers.
@@ -135,8 +127,6 @@ func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wa
 	// A key's older records are in the lower partition, if the client has just learnt of a split.
 	for _, r := range slices.SortedStableFunc(slices.Values(runs), func(a, b *Run) int { return cmp.Compare(a.Partition, b.Partition) }) {
 		if r.Numbered() {
-			c.appender.see(r)
-			r.mayRecur = r.Rebuilds && !slices.ContainsFunc(r.Events, datedLately)
 			numbered, events = append(numbered, r), append(events, r.Events)
 		} else if r.Err == nil {
 			others = append(others, r)
@@ -151,9 +141,7 @@ func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wa
 	}
 	if len(others) > 0 {
 		p := c.appender.portOf(others[0].Topic)
-		if others = c.prepare(ctx, p, others, discard); len(others) > 0 && discard == nil {
-			waits = append(waits, c.startUnnumbered(ctx, p, others))
-		} else if len(others) > 0 { // a refusal would lose them in silence
+		if others = c.prepare(ctx, p, others, discard); len(others) > 0 {
 			waits = append(waits, p.start(ctx, others))
 		}
 	}
@@ -168,12 +156,9 @@ func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wa
 			} else if r.denied() {
 				r.Events, denied = events[i], append(denied, r)
 			}
-			if errors.Is(r.Err, errForgotten) && !isEarlier(r.ProducerID) {
-				c.appender.forgotten.Add(r.partition(), struct{}{})
-			}
 		}
 		for some := range slices.Chunk(denied, batch.MaxAskedEntries) {
-			c.appender.reviewDenials(ctx, c.port, some)
+			c.port.reviewDenials(ctx, some)
 		}
 		for _, r := range denied {
 			r.Events = nil
@@ -213,7 +198,7 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 	}
 	topic, err := p.admit(runs[first])
 	unknown := func(r *Run) bool {
-		return r.Err == nil && uint32(max(r.Partition+1, r.Lanes)) > p.Cluster().Topic(topic).GetLanes()
+		return r.Err == nil && r.Counts[0] > p.Cluster().Topic(topic).GetLanes()
 	}
 	if err != nil || slices.ContainsFunc(runs, unknown) { // the configuration may have changed since the client last heard of it
 		if _, err = p.Describe(ctx); err == nil {
@@ -232,12 +217,14 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 			continue
 		case fit(r.Events, overhead) < len(r.Events):
 			r.Err = errTooLarge
-		case r.Numbered():
+		case !r.Numbered():
+			r.fixed = true
+		default:
 			if c.writer == nil || c.writer.producer != r.ProducerID {
-				c.writer, c.sightings, c.cursors = NewWriter(p.Cluster(), r.ProducerID), sightings{}, nil
+				c.writer, c.sightings = NewWriter(p.Cluster(), r.ProducerID), sightings{}
 			}
 			c.writer.Claim(r, overhead > 0)
-			if r.Err = c.doubt(ctx, r); !p.mayRead(topic) || r.mustMove(p.Cluster().Topic(topic)) {
+			if r.needsEntry = r.mayBeForgotten(); !p.mayRead(topic) || r.mustMove(p.Cluster().Topic(topic).GetLanes()) {
 				c.appender.prints.add(r)
 			}
 		}
@@ -251,8 +238,6 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 	for _, r := range ready {
 		if r.Err = cmp.Or(r.Err, err); r.Err == nil && r.Numbered() {
 			r.Err = c.moves.admit(r, config, time.Now())
-		} else if r.Err == nil && discard == nil {
-			r.Err = c.checkOtherGateways(ctx, p, r, config)
 		}
 		r.pack(p)
 	}
@@ -286,8 +271,10 @@ func (p *port) admit(r *Run) (wire.TopicID, error) {
 		return 0, client.RefusalError(denial)
 	case !cluster.MayWrite(credential.Member, id):
 		return 0, fmt.Errorf("this member is %w to write topic %q", client.ErrDenied, r.Topic)
-	case r.Numbered() && cluster.Rules() < identity.FifthRules:
+	case r.Numbered() && cluster.Rules() < identity.SixthRules:
 		return 0, errEarlierRules
+	case r.Numbered() && isEarlier(r.ProducerID):
+		return 0, errEarlierID
 	}
 	return id, private.CheckReaders(cluster, id)
 }

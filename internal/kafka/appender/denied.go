@@ -27,7 +27,7 @@ func (r *Run) denied() bool {
 }
 
 // reviewDenials gives one topic's denied runs their offsets if they are stored, and leaves them denied only if they are not.
-func (a *Appender) reviewDenials(ctx context.Context, p *port, runs []*Run) {
+func (p *port) reviewDenials(ctx context.Context, runs []*Run) {
 	topic, w := p.Cluster().TopicNamed(runs[0].Topic), NewWriter(p.Cluster(), runs[0].ProducerID)
 	question := &wire.WriterRequest{Id: uint64(w.id), Topic: topic.GetId()}
 	for _, r := range runs {
@@ -35,7 +35,7 @@ func (a *Appender) reviewDenials(ctx context.Context, p *port, runs []*Run) {
 	}
 	var info *wire.WriterInfo
 	var err error
-	if w.rules >= identity.SixthRules && !isEarlier(w.producer) {
+	if p.Cluster().Rules() >= identity.SixthRules && !isEarlier(w.producer) {
 		info, err = p.Writer(ctx, question)
 	}
 	for i, r := range runs {
@@ -51,7 +51,7 @@ func (a *Appender) reviewDenials(ctx context.Context, p *port, runs []*Run) {
 		kept := batch.Entry(info.Entries[i]).Runs(nil)
 		if k := slices.IndexFunc(kept, r.sameAs); k >= 0 {
 			r.Offset, r.Err = kept[k].Offset, nil
-		} else if slices.ContainsFunc(kept, r.mayOverlap) || !info.Enrolled && isRandom(w.producer) && a.mayBeForgotten(r) ||
+		} else if slices.ContainsFunc(kept, r.mayOverlap) || !info.Enrolled && r.mayBeForgotten() ||
 			r.Rebuilds && info.Wrote { // in whatever lane, and under whatever sequence
 			r.Err = doubted(r.Err)
 		}

@@ -1,9 +1,13 @@
 package appender
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+
+	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -11,14 +15,23 @@ import (
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
-// Enrol returns a new producer's id. It waits for the cluster, if that has the rules for it.
+var (
+	errNotUpgraded = errors.New("idempotent producers must wait until the members have run tallylog cluster upgrade")
+	errEarlierID   = fmt.Errorf("the producer started before version 6 of the rules, so its retries cannot be told. "+
+		"Look in the topic before sending its records again, through a new producer: %w", kerr.UnknownServerError)
+)
+
+// Enrol returns a new producer's id. It waits for the cluster.
 func Enrol(ctx context.Context, c *blocking.Conn) (int64, error) {
-	if c.Cluster().Rules() >= identity.SixthRules {
-		id := NewEnrolledID(rand.Uint64())
-		// A denial is left for its first batch, where every client shows it.
-		if _, err := c.Writer(ctx, &wire.WriterRequest{Id: uint64(NewWriter(c.Cluster(), id).id), Enrol: true}); !errors.Is(err, client.ErrDenied) {
-			return id, err
+	if c.Cluster().Rules() < identity.SixthRules {
+		if _, err := c.Describe(ctx); err != nil || c.Cluster().Rules() < identity.SixthRules {
+			return 0, cmp.Or(err, errNotUpgraded)
 		}
 	}
-	return NewProducerID(rand.Uint64()), nil
+	id := NewProducerID(rand.Uint64())
+	_, err := c.Writer(ctx, &wire.WriterRequest{Id: uint64(NewWriter(c.Cluster(), id).id), Enrol: true})
+	if errors.Is(err, client.ErrDenied) { // which is left for its first batch, where every client shows it
+		err = nil
+	}
+	return id, err
 }

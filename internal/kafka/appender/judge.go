@@ -21,8 +21,8 @@ var (
 	errOldEpoch = fmt.Errorf("the producer has begun a later epoch in the partition: %w", kerr.InvalidProducerEpoch)
 	errTwin     = fmt.Errorf("the batch opens an epoch, and has a record that an earlier epoch stored. "+
 		"Look in the topic before sending its records again: %w", kerr.UnknownServerError)
-	errRedated = fmt.Errorf("the batch has the sequences of a stored one, but other records or timestamps, so it may or may not be a retry. "+
-		"Look in the topic before sending its records again, through a new producer. In KafkaJS, give each message a timestamp: %w", kerr.UnknownServerError)
+	errRedated = fmt.Errorf("the batch has the sequences of a stored one, and nothing shows whether it is a retry. "+
+		"Look in the topic before sending its records again, through a new producer: %w", kerr.UnknownServerError)
 )
 
 // verdict is an answer, or else says to send the run again.
@@ -66,7 +66,7 @@ func (r *Run) judge(at Landing, behind bool) verdict {
 		// A producer that is not known goes on from wherever it is.
 	case epoch < kept[len(kept)-1].Epoch:
 		return verdict{err: errOldEpoch}
-	case r.mayRival && epoch == kept[len(kept)-1].Epoch:
+	case r.Rebuilds && epoch == kept[len(kept)-1].Epoch:
 		return r.judgeRival(at, kept)
 	case slices.ContainsFunc(kept, r.mayBeRedated):
 		// Told of a wrong sequence, a client could send it again in a new epoch.
@@ -82,8 +82,6 @@ func (r *Run) judge(at Landing, behind bool) verdict {
 
 // mayRepeat is false if a kept run's note shows that it has none of this one's records.
 func (r *Run) mayRepeat(k batch.KeptRun) bool {
-	half := k.Note.Contents()
-	return r.Rebuilds || k.Note == batch.Note{} || slices.ContainsFunc(r.Events, func(e lane.Fields) bool {
-		return dates(half).has(records.Millis(&e)) || r.writer.mark(&e) == half
-	})
+	return r.Rebuilds || k.Note == batch.Note{} ||
+		slices.ContainsFunc(r.Events, func(e lane.Fields) bool { return dates(k.Note.Contents()).has(records.Millis(&e)) })
 }

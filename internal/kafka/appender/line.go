@@ -28,19 +28,15 @@ const (
 // Run is one Kafka batch.
 type Run struct {
 	records.Numbering
-	Sender    Sender
 	Topic     string
 	Partition int32
 	Events    []lane.Fields
-	// Lanes is how many the topic is known to have.
-	Lanes int32
-	// MayHaveMoved says that its client may have used another gateway since the last split.
-	MayHaveMoved bool
-	// SoleConnection says that its client produces on one connection at a time.
-	SoleConnection bool
+	// Counts is the lane.Counts of the topic, as far as the gateway knows.
+	Counts []uint32
 	// Renumbers says that its client opens an epoch after any refusal, as librdkafka does. It may stop for good if it is told of the gap.
 	Renumbers bool
 	// Rebuilds says that its client makes each retry anew, as KafkaJS does, and so may give it other dates and partitions.
+	// It also gives a failed send's sequences to the next, so nothing in a run shows that it is a retry.
 	Rebuilds bool
 	packed   []lane.Fields // the same, if the topic has a dictionary
 	// Offset, which is of the first event or is batch.Scattered, and Err are the answer. A run that is taken with an Err keeps it.
@@ -57,11 +53,9 @@ type Run struct {
 	turnsBack int
 	// needsEntry says that it may have been stored before, even if its writer has no entry.
 	needsEntry bool
-	// mayRecur says that its timestamps do not tell when it was sent, so a later send may equal it in all, sequences included.
-	mayRecur bool
-	// mayRival says that it may be appended under the sequence of its partition's last run.
-	mayRival bool
-	keyed    uint32 // the sum of its keyed records, if it Rebuilds
+	// fixed says that it is refused if a split has moved one of its keys.
+	fixed bool
+	keyed uint32 // the sum of its keyed records, if it Rebuilds
 	// While it has suspects, to be in flight is to be compared with them.
 	suspects []batch.KeptRun
 	// entry is the answer of a probe.

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// A client goes by the old count for minutes after a split, and the session's producer moves those records to their
+// A client goes by the old count for minutes after a split, and the session's producer moves numbered records to their
 // new lanes. Once the client learns the count, it can have a key's records queued in two partitions, which have no order.
 // The cluster refuses the older if the newer came first. So that this is rare, the newer are put off while older ones come.
 
@@ -49,9 +49,9 @@ type move struct {
 	putOff uint64
 }
 
-// mustMove reports whether a split has given any of a run's keys another lane.
-func (r *Run) mustMove(topic *wire.Topic) bool {
-	return lane.CountOf(topic) != 0 && slices.ContainsFunc(r.Events, func(e lane.Fields) bool { return e.Choice.Among(topic.Lanes) > e.Lane.Number })
+// mustMove reports whether any of a run's keys has another lane among so many.
+func (r *Run) mustMove(lanes uint32) bool {
+	return slices.ContainsFunc(r.Events, func(e lane.Fields) bool { return e.Choice.Among(lanes) > uint32(r.Partition) })
 }
 
 func newMoves() *moves {

@@ -6,7 +6,6 @@ import (
 	"math/bits"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/kafka/records"
 )
@@ -14,10 +13,9 @@ import (
 // A run's note has two halves of four bytes:
 //
 //	most clients        a digest without timestamps   its dates
-//	one that Rebuilds   a digest with timestamps      the sum of its keyed records' digests, without timestamps
-//	earlier gateways    a digest without timestamps   the mark of its last record
+//	one that Rebuilds   a digest with timestamps      twice the sum of its keyed records' digests, without timestamps
 //
-// If the writer may have rivals, that sum is doubled, and a run with no key has the sum of all its records and this bit.
+// In place of that sum, a run with no key has the sum of all its records and this bit.
 const keyless = 1
 
 func noteOf(first, second uint32) (note batch.Note) {
@@ -30,13 +28,8 @@ func (w *Writer) Claim(r *Run, private bool) {
 	switch r.writer = w; {
 	case private && !isRandom(w.producer):
 	case r.Rebuilds:
-		r.keyed = w.sumOf(r.Events, true)
-		contents := r.keyed
-		if w.mayHaveRivals() {
-			r.keyed, r.mayRival = r.keyed<<1, w.rules >= identity.SixthRules
-			contents = cmp.Or(r.keyed, w.sumOf(r.Events, false)|keyless)
-		}
-		r.note = noteOf(w.digest(r, true), contents)
+		r.keyed = w.sumOf(r.Events, true) << 1
+		r.note = noteOf(w.digest(r, true), cmp.Or(r.keyed, w.sumOf(r.Events, false)|keyless))
 	default:
 		r.note = noteOf(w.digest(r, false), uint32(datesOf(r.Events)))
 	}
@@ -44,8 +37,7 @@ func (w *Writer) Claim(r *Run, private bool) {
 
 // sameAs reports whether this is a kept run's retry, by its numbers, records and timestamps. It takes an empty note for any.
 func (r *Run) sameAs(k batch.KeptRun) bool {
-	return !r.mayRecur && r.numberedAs(k) && (k.Note == r.note || k.Note == batch.Note{} || r.note == batch.Note{} ||
-		k.Note == noteOf(r.writer.digest(r, false), r.writer.mark(&r.Events[len(r.Events)-1])))
+	return !r.Rebuilds && r.numberedAs(k) && (k.Note == r.note || k.Note == batch.Note{} || r.note == batch.Note{})
 }
 
 // mayBeRedated reports whether a kept run may differ from this one only in its timestamps.
@@ -80,13 +72,6 @@ func (w *Writer) sumOf(events []lane.Fields, keyed bool) (sum uint32) {
 		}
 	}
 	return sum
-}
-
-// mark tells one record from another, in any epoch.
-func (w *Writer) mark(e *lane.Fields) uint32 {
-	m := w.macs.Get().(*mac)
-	m.add(e.Append(append(m.scratch, 'm')))
-	return w.sum(m)
 }
 
 // dates is a set of timestamps that has all of a run's, and some more. Its low bits are those

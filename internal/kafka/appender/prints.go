@@ -11,8 +11,8 @@ import (
 	"github.com/tallyway/tallylog/internal/kafka/records"
 )
 
-// maxPrints bounds the records whose hashes are kept, to 32 MiB.
-const maxPrints = 4 << 20
+// maxPrints bounds the records whose hashes are kept, to 32 MiB, and maxPrintedRuns their runs.
+const maxPrints, maxPrintedRuns = 4 << 20, 1 << 16
 
 // prints has a hash of each record of the last runs that the gateway sent, and could not read back. It is safe for concurrent use.
 type prints struct {
@@ -31,7 +31,7 @@ type printedRun struct {
 
 func newPrints() *prints {
 	p := &prints{seed: maphash.MakeSeed()}
-	p.runs, _ = simplelru.NewLRU(maxRecalled, func(_ printedRun, all []uint64) { p.count -= len(all) }) // it fails only for no size
+	p.runs, _ = simplelru.NewLRU(maxPrintedRuns, func(_ printedRun, all []uint64) { p.count -= len(all) }) // it fails only for no size
 	return p
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/kafka/records"
@@ -58,11 +57,11 @@ func (c *Conn) checkRedealt(ctx context.Context, runs []*Run, topic *wire.Topic)
 	for _, r := range doubtful {
 		own := entries[uint32(r.Partition)]
 		switch {
-		case redealt(r, runs, topic, entries) && !slices.ContainsFunc(own.Runs(nil), r.sameAs):
+		case redealt(r, runs, topic, entries):
 			return errRedealt
 		case len(own) > 0:
 			c.sightings[r.Events[0].Lane] = entries
-		case c.port.Cluster().Rules() >= identity.SixthRules: // or the first try could land just after the probe
+		default: // or the first try could land just after the probe
 			r.forebears = batch.NoEntry
 			for _, number := range lane.Forebears(topic, uint32(r.Partition)) {
 				r.forebears = r.forebears.Beside(entries[number].RivalStamp())

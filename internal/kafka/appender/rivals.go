@@ -14,7 +14,7 @@ import (
 
 var (
 	errRival = fmt.Errorf("the batch has the records of a stored one whose answer the producer may have missed, so it may or may not be a retry. "+
-		"Look in the topic before sending those records again, through a new producer. In KafkaJS, give each message a timestamp: %w", kerr.UnknownServerError)
+		"Look in the topic before sending those records again, through a new producer: %w", kerr.UnknownServerError)
 	errManyRivals = fmt.Errorf("the producer has missed the answers to over %d stored batches of the partition, so it must be replaced: %w",
 		batch.MaxRivals/2, kerr.UnknownServerError)
 	errMayBeLate = fmt.Errorf("the batch has a stored one's sequence, so it must come again to show that it was not long on its way: %w", kerr.NotEnoughReplicas)
@@ -26,8 +26,6 @@ func (r *Run) judgeRival(at Landing, kept []batch.KeptRun) verdict {
 	switch {
 	case at.NoRoom:
 		return verdict{err: errNoRoom}
-	case slices.ContainsFunc(rivals, func(k batch.KeptRun) bool { return k.First == last.First && batch.Next(k.First, k.Events) == first }):
-		return verdict{again: true, replaces: at.Entry.RivalStamp()} // it has had that one's answer
 	case first != last.First:
 		return verdict{err: errRedated}
 	case last.Note.Contents() == r.note.Contents():
@@ -51,16 +49,13 @@ func (l *Line) checkRival(r *Run, v verdict) verdict {
 	switch {
 	case v.rival == nil:
 	case v.again && warned.last == *v.rival && warned.arrivals < r.arrival:
-	case v.again && v.rival.Note.Contents()&keyless != 0:
-		// Until that one's retry is refused, this may be the same send, with its records dealt otherwise.
-		v = verdict{err: errRedated}
 	default:
 		if l.warned.Add(r.partition(), warning{*v.rival, l.arrivals}); v.again {
 			v = verdict{err: errMayBeLate}
 		}
 	}
 	// Its client fails the request's other runs too, so each that was stored would be one more in doubt.
-	if r.mayRival && slices.Contains([]error{errRival, errManyRivals, errMayBeLate, errRedated, errForebearsChanged, errNoRoom}, v.err) {
+	if r.Rebuilds && slices.Contains([]error{errRival, errManyRivals, errMayBeLate, errRedated, errForebearsChanged, errNoRoom}, v.err) {
 		r.request.failure = v.err
 	}
 	return v

@@ -137,7 +137,13 @@ func (s *Session) send(r *Run) bool {
 	if r.packed != nil {
 		events = r.packed
 	}
-	ticket, room, err := s.producer.AddRuns(numbers, events)
+	add := func(events []lane.Fields) (producer.Ticket, <-chan struct{}, error) {
+		return s.producer.AddRuns(numbers, events)
+	}
+	if r.fixed {
+		add = s.producer.AddFixed
+	}
+	ticket, room, err := add(events)
 	if err != nil {
 		s.client.Loop.Post(func() {
 			s.line.Refuse(s.inDoubt(err))
@@ -166,6 +172,8 @@ func (s *Session) resolved(b *producer.Batch) {
 			s.line.Land(run, Landing{Offset: batch.Scattered})
 		case err == nil:
 			s.line.Land(run, Landing{Offset: offsets[0]})
+		case errors.Is(err, producer.ErrMoved):
+			s.line.Land(run, Landing{Err: ErrUnheardSplit})
 		case errors.Is(err, producer.ErrTurnedBack):
 			s.line.Land(run, Landing{TurnedBack: true, NoRoom: ticket.NoRoom(), Overtaken: ticket.Overtaken(0), Enrolled: ticket.Enrolled(), Entry: ticket.Entry(0)})
 		default:

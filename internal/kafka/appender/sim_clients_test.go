@@ -74,6 +74,7 @@ type kafkaClient struct {
 	*sim
 	name       string
 	habit      habit
+	named      bool // so the gateway does not take it for KafkaJS
 	id         int64
 	epoch      int16
 	made       int
@@ -85,18 +86,14 @@ type kafkaClient struct {
 }
 
 func (s *sim) newClient(n int) *kafkaClient {
-	c := &kafkaClient{sim: s, name: fmt.Sprint("client-", n), habit: habit(n) % habits}
+	c := &kafkaClient{sim: s, name: fmt.Sprint("client-", n), habit: habit(n) % habits, named: habit(n) == habits+reuses}
 	c.restart()
 	return c
 }
 
-// restart takes an id that the cluster does not know. One that an earlier release gave out may be at any sequence.
+// restart takes an id that the cluster does not know. One that it has forgotten may be at any sequence.
 func (c *kafkaClient) restart() {
-	newID := appender.NewProducerID
-	if c.plant.enrolled {
-		newID = appender.NewEnrolledID
-	}
-	c.id, c.epoch, c.madeBefore, c.life = newID(c.Rand().Uint64()), 0, c.made, 1+c.Rand().IntN(100)
+	c.id, c.epoch, c.madeBefore, c.life = appender.NewProducerID(c.Rand().Uint64()), 0, c.made, 1+c.Rand().IntN(100)
 	for i := range c.partitions {
 		c.partitions[i].sequence = int32(c.Rand().IntN(2)) * (batch.Sequences - 10)
 	}
@@ -211,7 +208,7 @@ func (c *kafkaClient) send() bool {
 		if b == nil {
 			continue
 		}
-		run := &appender.Run{Numbering: b.Numbering, Topic: "payments", Partition: int32(i), Rebuilds: c.habit.rebuilds()}
+		run := &appender.Run{Numbering: b.Numbering, Topic: "payments", Partition: int32(i), Rebuilds: c.habit.rebuilds() && !c.named}
 		for _, r := range b.records {
 			e := r.fields()
 			if c.habit == redates {

@@ -54,8 +54,6 @@ type sim struct {
 // plant is a bug in the gateways.
 type plant struct {
 	take, answer func(*appender.Run)
-	// enrolled is no bug. It gives clients the ids that may have rivals.
-	enrolled bool
 }
 
 func (p plant) taking(q *appender.Request)    { each(q, p.take) }
@@ -206,17 +204,6 @@ func TestGatewaysKeepEveryPromiseThroughFaults(t *testing.T) {
 		if !slices.ContainsFunc(sims, func(seen map[string]int) bool { return seen[err.Message] > 0 }) {
 			t.Errorf("the faults never led to %s", err.Message)
 		}
-	}
-}
-
-func TestGatewaysKeepEveryPromiseToProducersThatMayHaveRivals(t *testing.T) {
-	for seed := range *seeds / 2 {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			for promise, breach := range simulate(t, uint64(seed), plant{enrolled: true}).broken {
-				t.Errorf("%s: %s", promise, breach)
-			}
-		})
 	}
 }
 

@@ -1,4 +1,4 @@
-// Client.java GATEWAY TOPIC produce: sends each line KEY:VALUE, and prints its outcome as JSON.
+// Client.java GATEWAY TOPIC produce IDEMPOTENT: sends each line KEY:VALUE, and prints its outcome as JSON.
 // Client.java GATEWAY TOPIC consume GROUP NAME ASSIGNOR: prints each record as JSON, until its input ends.
 
 import java.io.BufferedReader;
@@ -18,7 +18,7 @@ public class Client {
     public static void main(String[] args) {
         var lines = new BufferedReader(new InputStreamReader(System.in)).lines();
         if (args[2].equals("produce")) {
-            try (var producer = new KafkaProducer<>(Map.of("bootstrap.servers", args[0]), new StringSerializer(), new StringSerializer())) {
+            try (var producer = new KafkaProducer<>(Map.of("bootstrap.servers", args[0], "enable.idempotence", args[3]), new StringSerializer(), new StringSerializer())) {
                 lines.map(line -> line.split(":")).forEach(p -> producer.send(new ProducerRecord<>(args[1], p[0], p[1]), (stored, error) ->
                     print(p[0], p[1], stored.partition(), stored.offset(), "\"Error\":\"" + (error == null ? "" : error.getClass().getName()) + "\"")));
             }

@@ -1,5 +1,5 @@
 // A KafkaJS client for the tests, with JSON lines in and out.
-// Usage: node kafkajs.js ADDRESS TOPIC (produce | report [LANES [undated]] | consume GROUP NAME | lag GROUP | set GROUP | seek GROUP | commit GROUP)
+// Usage: node kafkajs.js ADDRESS TOPIC (produce | report [undated | unnumbered] | consume GROUP NAME | lag GROUP | set GROUP | seek GROUP | commit GROUP)
 const readline = require('node:readline')
 const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
 
@@ -12,21 +12,20 @@ async function produce() {
   await producer.connect()
   for await (const line of readline.createInterface({ input: process.stdin })) {
     const { Key, Value } = JSON.parse(line)
-    const [sent] = await producer.send({ topic, compression: CompressionTypes.GZIP, messages: [{ key: Key, value: Value, timestamp: Date.now() }] })
+    const [sent] = await producer.send({ topic, compression: CompressionTypes.GZIP, messages: [{ key: Key, value: Value }] })
+      .catch(error => error.type === 'UNKNOWN' ? [{ partition: 0, baseOffset: -1 }] : Promise.reject(error)) // its answer was lost
     print({ Key, Value, Lane: sent.partition, Offset: Number(sent.baseOffset) })
   }
   await producer.disconnect()
 }
 
-// KafkaJS would give a keyless record another partition when it retries, so the program chooses one if it knows the lanes.
 async function report() {
-  const lanes = Number(process.argv[5])
-  const producer = kafka.producer({ idempotent: true, createPartitioner: Partitioners.DefaultPartitioner })
+  const producer = kafka.producer({ idempotent: process.argv[5] !== 'unnumbered', createPartitioner: Partitioners.DefaultPartitioner })
   await producer.connect()
   for await (const line of readline.createInterface({ input: process.stdin })) {
-    const { Value } = JSON.parse(line)
-    const timestamp = process.argv[6] === 'undated' ? undefined : Date.now()
-    await producer.send({ topic, messages: [{ value: Value, timestamp, partition: lanes ? Value % lanes : undefined }] }).then(
+    const { Key, Value } = JSON.parse(line)
+    const timestamp = process.argv[5] === 'undated' ? undefined : Date.now()
+    await producer.send({ topic, messages: [{ key: Key, value: Value, timestamp }] }).then(
       ([sent]) => print({ Value, Lane: sent.partition, Offset: Number(sent.baseOffset) }),
       error => print({ Value, Error: error.message }))
   }

@@ -1,5 +1,7 @@
 # Three Kafka clients broke promises with the documented settings
 
+**Only sarama's failed sends are open.** KafkaJS's keyless records are refused on several lanes, and disorder with `acks=0` is a limit in the guarantees. [The decision](../../decisions/kafka-refusals.md) names the tests that replaced those below. The rest of this file is from before that.
+
 **How it showed.** kafka-go reordered a key, KafkaJS stored keyless records twice across a restart of the gateway, and sarama's sends failed in a restart of 5 s.
 
 **The causes.** All three lie in the client, where the gateway cannot mend them.

@@ -1,5 +1,7 @@
 # A retry of what the fourth release's gateway had stored was stored again
 
+**Closed.** The gateway no longer reads those cursors. It refuses every id from before the sixth rules. [The decision](../../decisions/kafka-refusals.md) names the tests that replaced those below. The rest of this file is from before that.
+
 An independent tester of clients (a model) found this on real processes.
 
 **How it showed.** The old gateway's last answer was lost, or the vote for new rules came while it ran. Its successor stored the retries again.

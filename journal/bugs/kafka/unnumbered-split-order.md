@@ -1,5 +1,7 @@
 # At a split, producers that are not idempotent reordered a key's records
 
+**Closed.** The gateway no longer moves a record that has no sequence, unless its client set `acks=0`. [The decision](../../decisions/kafka-refusals.md) names the tests that replaced those below. The rest of this file is from before that.
+
 This is row K7 of the list of known faults. An independent reviewer of the journal (a model) found it.
 
 **How it showed.** A key's later record went straight to its new lane, and the earlier one was then moved in behind it.
