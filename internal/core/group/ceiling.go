@@ -2,14 +2,12 @@ package group
 
 import (
 	"slices"
-	"sort"
 
+	"github.com/tallyway/tallylog/internal/core/group/assign"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 )
 
 const (
-	// Sessions cost nothing, so a member's ceiling is ceilingRatio times the others' average.
-	ceilingRatio = 2
 	// A small member may be honest too, so the ceiling yields before it would give a worker
 	// more than one lane in fewestWorkers. Each step of easing halves that bound.
 	fewestWorkers = 32
@@ -35,28 +33,6 @@ func (g *group) spread(env Env) int {
 	return fewestWorkers << g.Easing
 }
 
-// ceiling returns the most lanes that one member may have, given each member's number of workers.
-func ceiling(lanes int, workers []int, spread int) int {
-	all := 0
-	for _, n := range workers {
-		all += n
-	}
-	perWorker := divideUp(lanes, max(1, min(all, spread)))
-	enough := sort.Search(lanes, func(ceiling int) bool {
-		room := 0
-		for _, n := range workers {
-			room += min(ceiling, n*perWorker)
-		}
-		return room >= lanes
-	})
-	return max(enough, divideUp(ceilingRatio*lanes, ceilingRatio+present(workers)-1))
-}
-
-func divideUp(a, b int) int { return (a + b - 1) / b }
-
-// present counts the members that have workers.
-func present(workers []int) int { return quorum.Count(workers, func(n int) bool { return n > 0 }) }
-
 // reviewCeiling eases the ceiling while it makes the group fall behind, and later tries without.
 func (g *group) reviewCeiling(env Env, c census, advanced []bool) {
 	stallAge := g.config(env).StallAge
@@ -69,11 +45,11 @@ func (g *group) reviewCeiling(env Env, c census, advanced []bool) {
 	}
 	switch since := env.Elapsed - g.EasedAt; {
 	case since >= stallAge && g.spread(env) < len(g.Workers) && g.strained(env, c, advanced):
-		before := ceiling(len(g.open), c.workers, g.spread(env))
+		before := assign.Ceiling(len(g.open), c.workers, g.spread(env))
 		if g.Easing++; env.fourthRules() {
 			g.EasedLoad, g.LoadedAt = max(g.EasedLoad, load), env.Elapsed
 		}
-		for env.thirdRules() && g.spread(env) < len(g.Workers) && ceiling(len(g.open), c.workers, g.spread(env)) == before {
+		for env.thirdRules() && g.spread(env) < len(g.Workers) && assign.Ceiling(len(g.open), c.workers, g.spread(env)) == before {
 			g.Easing++ // a step that changes nothing would only prolong the overload
 		}
 	case env.fourthRules() && g.Easing > 0 && env.Elapsed-g.LoadedAt >= calmAges*stallAge:
@@ -92,7 +68,7 @@ func (g *group) reviewCeiling(env Env, c census, advanced []bool) {
 // keepsStep reports whether a small group still uses its last step of easing. Such groups are often
 // lopsided with nobody hostile, and trying without the step would make them late every few minutes.
 func (g *group) keepsStep(env Env, c census) bool {
-	without := ceiling(len(g.open), c.workers, g.spread(env)/2)
+	without := assign.Ceiling(len(g.open), c.workers, g.spread(env)/2)
 	return env.thirdRules() && len(g.Workers) <= fewestWorkers && slices.Max(c.lanes) > without && (!env.sixthRules() || !g.othersHaveRoom(c, without))
 }
 
@@ -119,7 +95,7 @@ func (g *group) othersHaveRoom(c census, ceiling int) bool {
 // strained reports whether a member at the ceiling keeps up while most members cannot. One that
 // commits nothing does not count, since fewer lanes would not help it.
 func (g *group) strained(env Env, c census, advanced []bool) bool {
-	most := ceiling(len(g.open), c.workers, g.spread(env))
+	most := assign.Ceiling(len(g.open), c.workers, g.spread(env))
 	overloaded, heldBack, room := 0, 0, false
 	for member, lanes := range c.lanes {
 		switch {
@@ -132,5 +108,7 @@ func (g *group) strained(env Env, c census, advanced []bool) bool {
 			room = true
 		}
 	}
-	return room && overloaded > 0 && 2*(overloaded+heldBack) > present(c.workers)
+	return room && overloaded > 0 && 2*(overloaded+heldBack) > assign.Present(c.workers)
 }
+
+func divideUp(a, b int) int { return (a + b - 1) / b }

@@ -1,6 +1,10 @@
 package group
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/core/group/assign"
+)
 
 // census counts, for each member, its lanes and those of them that are late.
 type census struct {
@@ -39,7 +43,9 @@ func (g *group) takeCensus(env Env, stallAge int64) census {
 	return c
 }
 
-func (c census) othersPresent(than uint32) bool { return present(c.workers) > min(c.workers[than], 1) }
+func (c census) othersPresent(than uint32) bool {
+	return assign.Present(c.workers) > min(c.workers[than], 1)
+}
 
 // paces lists, in rising order, the progress of a lane at each member that has any. It is 0 at one that has all but stopped.
 func (c census) paces() (paces []uint64) {
@@ -50,4 +56,11 @@ func (c census) paces() (paces []uint64) {
 	}
 	slices.Sort(paces)
 	return paces
+}
+
+func oneIf(so bool) int {
+	if so {
+		return 1
+	}
+	return 0
 }

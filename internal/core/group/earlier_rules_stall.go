@@ -10,12 +10,10 @@ import (
 
 // The second and third rules judge lanes by this file, and the first by parts of it.
 
-// takeStalledLanesUnderEarlierRules asks for the lanes that their owners let fall behind, and holds those members
-// back. advanced says which members have committed anything since the last review.
-func (g *group) takeStalledLanesUnderEarlierRules(env Env, advanced []bool) {
+func judgeUnderEarlierRules(g *group, env Env, f figures) []verdict {
 	stallAge := g.config(env).StallAge
 	c := g.takeCensus(env, stallAge)
-	pace, others := c.pace(upperMedian), c.yardstick(env, advanced)
+	pace, others := c.pace(upperMedian), c.yardstick(env, f.advanced)
 	flooded := func(l *wire.GroupLaneState) bool { return pace > 0 && l.Progress > pace && !onTime(env, l, stallAge) }
 	healthy := c.healthy() && !g.widelyBehind(env, stallAge, pace, flooded)
 	swamped := map[uint64]bool{} // the owners of flooded lanes, whose other lanes may suffer too
@@ -24,7 +22,7 @@ func (g *group) takeStalledLanesUnderEarlierRules(env Env, advanced []bool) {
 			swamped[l.Owner] = true
 		}
 	}
-	g.reviewCeiling(env, c, advanced)
+	g.reviewCeiling(env, c, f.advanced)
 	verdicts := make([]verdict, len(g.Standings))
 	for _, l := range g.Lanes {
 		if l.Owner == 0 || l.Moving == wire.Cause_CAUSE_STALL {
@@ -51,9 +49,7 @@ func (g *group) takeStalledLanesUnderEarlierRules(env Env, advanced []bool) {
 			v.lost, v.blamed = true, v.blamed || !innocent
 		}
 	}
-	for member, v := range verdicts {
-		g.penalise(env, uint32(member), v)
-	}
+	return verdicts
 }
 
 // widelyBehind reports whether n-f members each have more than a few lanes past the stall age, as when

@@ -6,13 +6,12 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// takeStalledLanesUnderFirstRules starts handoffs of the lanes that their owners let fall behind.
-// advanced says which members have committed anything since the last review.
-func (g *group) takeStalledLanesUnderFirstRules(env Env, advanced []bool) {
+// judgeUnderFirstRules gives no verdicts. It leaves suspicions, which reviewStandings follows up.
+func judgeUnderFirstRules(g *group, env Env, f figures) []verdict {
 	stallAge := g.config(env).StallAge
 	c := g.takeCensus(env, stallAge)
 	g.Healthy = c.healthy()
-	pace, working := c.pace(lowerMedian), c.margin(advanced) > 0
+	pace, working := c.pace(lowerMedian), c.margin(f.advanced) > 0
 	var stalled []*wire.GroupLaneState
 	for _, l := range g.Lanes {
 		if l.Owner == 0 || l.Moving == wire.Cause_CAUSE_STALL {
@@ -32,6 +31,7 @@ func (g *group) takeStalledLanesUnderFirstRules(env Env, advanced []bool) {
 	if len(stalled) > 0 {
 		g.take(env, slices.DeleteFunc(stalled, g.overloaded()), c)
 	}
+	return nil
 }
 
 // overloaded returns a test for lanes that are late although their owner commits more

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/group/assign"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -20,20 +21,20 @@ const (
 func goodStanding(s *wire.GroupStanding) bool { return !s.Suspected && s.Strikes == 0 }
 
 // planUnderFirstRules holds members back only in favour of one in good standing.
-func (g *group) planUnderFirstRules(env Env, p *problem) {
+func (g *group) planUnderFirstRules(env Env, p *assign.Problem) {
 	favoured := slices.ContainsFunc(g.Workers, func(w *wire.GroupWorkerState) bool {
 		return !w.Leaving && goodStanding(g.Standings[w.Peer.Member])
 	})
-	p.allowances = make([]int, len(g.Standings))
+	p.Allowances = make([]int, len(g.Standings))
 	for member, s := range g.Standings {
 		if !favoured || goodStanding(s) {
-			p.allowances[member] = unlimited
+			p.Allowances[member] = assign.Unlimited
 		} else if !s.Suspected && env.Elapsed >= s.NextLaneAt {
-			p.allowances[member] = 1
+			p.Allowances[member] = 1
 		}
 	}
-	for _, number := range p.solve() {
-		g.noteGain(env, p.members[p.lanes[number].worker])
+	for _, number := range p.Solve() {
+		g.noteGain(env, p.Members[p.Lanes[number].Worker])
 	}
 }
 

@@ -6,7 +6,7 @@
 // and in order, and then calls EndBlock, all with that block's Env. Execute checks
 // roles and access lists itself.
 //
-// Who gets which lane is in ceiling.go, share.go, assign.go and shed.go, when a lane is taken in stall.go and trouble.go,
+// Who gets which lane is in package assign, ceiling.go and shed.go, when a lane is taken in judge.go,
 // who has it next in turns.go and silence.go, and what that costs its member in penalty.go. Which lanes go to nobody is in waiting.go.
 package group
 

@@ -3,6 +3,7 @@ package group
 import (
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/group/assign"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -19,13 +20,6 @@ const (
 	shortSession   = int64(20 * time.Second)
 	flapsPerMinute = 6
 )
-
-// verdict is what one review found of a member's lanes.
-type verdict struct {
-	late         bool // by its own fault, if only a little; set from the fourth rules on
-	overdue      int  // lanes past the stall age and getting no younger, wherever they became so
-	lost, blamed bool // a lane is asked back; and by the member's fault
-}
 
 func (g *group) penalise(env Env, member uint32, v verdict) {
 	s, config := g.Standings[member], g.config(env)
@@ -92,7 +86,7 @@ func (g *group) heldBack(env Env, member uint32) bool {
 func (g *group) limits(env Env) []int {
 	limits := make([]int, len(g.Standings))
 	for member, s := range g.Standings {
-		limits[member] = unlimited
+		limits[member] = assign.Unlimited
 		if g.heldBack(env, uint32(member)) {
 			steps := min((env.Elapsed-s.HeldSince)/(stepAges*g.config(env).StallAge), penaltySteps)
 			limits[member] = min(int(s.Limit)+max(1, len(g.Lanes)/stepLanes)*(1<<steps-1), len(g.Lanes))
@@ -116,7 +110,7 @@ func (g *group) penalties(env Env) (penalties []*wire.GroupPenaltyInfo) {
 		return g.penaltiesUnderFirstRules(env)
 	}
 	for member, limit := range g.limits(env) {
-		if s := g.Standings[member]; limit != unlimited {
+		if s := g.Standings[member]; limit != assign.Unlimited {
 			penalties = append(penalties, &wire.GroupPenaltyInfo{Member: uint32(member), Lanes: uint32(limit), Wait: s.HeldUntil - env.Elapsed, Offence: s.Offence})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/group/assign"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -182,10 +183,10 @@ func TestLanesThatWouldGoOutOfTurnAreExchanged(t *testing.T) {
 	c := newCrowd(newFixture(t, 4), 3, 3)
 	g := c.groups.groups[0]
 	g.Lanes[0].Turns, g.Lanes[0].Member = []uint32{0, 2}, 2
-	p := problem{members: []int{0, 1, 2}, turns: map[int][]uint32{0: {0, 2}}, lanes: []planLane{{worker: 0}, {worker: 1}, {worker: 1}, {worker: 2}}}
-	g.keepTurns(c.env, &p, []planLane{{worker: nobody}, {worker: 1}, {worker: nobody}, {worker: 2}})
-	if want := []planLane{{worker: 1}, {worker: 1}, {worker: 0}, {worker: 2}}; !slices.Equal(p.lanes, want) {
-		t.Errorf("the plan is %v, want %v", p.lanes, want)
+	p := assign.Problem{Members: []int{0, 1, 2}, Turns: map[int][]uint32{0: {0, 2}}, Lanes: []assign.Lane{{Worker: 0}, {Worker: 1}, {Worker: 1}, {Worker: 2}}}
+	g.keepTurns(c.env, &p, []assign.Lane{{Worker: assign.Nobody}, {Worker: 1}, {Worker: assign.Nobody}, {Worker: 2}})
+	if want := []assign.Lane{{Worker: 1}, {Worker: 1}, {Worker: 0}, {Worker: 2}}; !slices.Equal(p.Lanes, want) {
+		t.Errorf("the plan is %v, want %v", p.Lanes, want)
 	}
 }
 

@@ -1,4 +1,6 @@
-package group
+// Package assign plans which worker of a group has which lane. It is pure, and is part of execution, so a
+// change to any of its choices needs new rules.
+package assign
 
 import (
 	"cmp"
@@ -8,30 +10,33 @@ import (
 )
 
 const (
-	nobody    = -1
-	unlimited = math.MaxInt
+	// Nobody is the worker of a lane that has none.
+	Nobody = -1
+	// Unlimited is an allowance, limit or quota that never binds.
+	Unlimited = math.MaxInt
 )
 
-// problem is the assignor's input, and after solve its output. Workers are indexes.
-type problem struct {
-	lanes   []planLane
-	members []int // of each worker
-	// allowances says how many more lanes each member may take. There is room for every lane.
-	allowances []int
-	// turns lists, by lane, the members that may not take it from another member.
-	turns map[int][]uint32
-	// fixed has the lanes that are on their way to the colleague whose turn it is.
-	fixed map[int]bool
-	// unheard has the workers that may be dead. They take only lanes for which no other has room.
-	unheard map[int]bool
-	// quotas has the limited workers, each with the count from which it likewise comes after the others.
-	quotas map[int]int
+// Problem is the assignor's input, and after Solve its output. Workers are indexes.
+type Problem struct {
+	Lanes   []Lane
+	Members []int // of each worker
+	// Allowances says how many more lanes each member may take. There is room for every lane.
+	Allowances []int
+	// Turns lists, by lane, the members that may not take it from another member.
+	Turns map[int][]uint32
+	// Fixed has the lanes that are on their way to the colleague whose turn it is.
+	Fixed map[int]bool
+	// Unheard has the workers that may be dead. They take only lanes for which no other has room.
+	Unheard map[int]bool
+	// Quotas has the limited workers, each with the count from which it likewise comes after the others.
+	Quotas map[int]int
 }
 
-type planLane struct {
-	worker int
-	load   uint64
-	loose  bool // it is between owners already, so sending it elsewhere costs nothing
+// Lane is one that is to have a worker.
+type Lane struct {
+	Worker int
+	Load   uint64
+	Loose  bool // it is between owners already, so sending it elsewhere costs nothing
 }
 
 // share is a worker's lanes at one moment.
@@ -42,32 +47,32 @@ type share struct {
 	unheard              bool
 }
 
-// solve changes as few lanes as it can so that each has a worker, and no worker has
+// Solve changes as few lanes as it can so that each has a worker, and no worker has
 // two more than one whose member may take another. It returns the lanes changed.
 //
 // Each step gives a lane to a worker with the fewest: first the lanes that have no
 // worker, then one from a worker with the most. So a worker that takes never gives,
 // and no lane changes twice.
-func (p *problem) solve() (changed []int) {
-	if len(p.members) == 0 {
+func (p *Problem) Solve() (changed []int) {
+	if len(p.Members) == 0 {
 		return nil
 	}
-	shares := make([]share, len(p.members))
+	shares := make([]share, len(p.Members))
 	for worker := range shares {
-		shares[worker] = share{worker: worker, quota: unlimited, unheard: p.unheard[worker]}
-		if quota, limited := p.quotas[worker]; limited {
+		shares[worker] = share{worker: worker, quota: Unlimited, unheard: p.Unheard[worker]}
+		if quota, limited := p.Quotas[worker]; limited {
 			shares[worker].quota = quota
 		}
 	}
 	var orphans []int
-	for number, l := range p.lanes {
-		if l.worker == nobody {
+	for number, l := range p.Lanes {
+		if l.Worker == Nobody {
 			orphans = append(orphans, number)
 		} else {
-			shares[l.worker].add(l, 1)
+			shares[l.Worker].add(l, 1)
 		}
 	}
-	slices.SortStableFunc(orphans, func(a, b int) int { return cmp.Compare(p.lanes[b].load, p.lanes[a].load) })
+	slices.SortStableFunc(orphans, func(a, b int) int { return cmp.Compare(p.Lanes[b].Load, p.Lanes[a].Load) })
 
 	takers := newQueue(shares, poorer)
 	for _, number := range orphans {
@@ -76,7 +81,7 @@ func (p *problem) solve() (changed []int) {
 	return append(orphans, p.balance(takers, shares)...)
 }
 
-func (p *problem) balance(takers *queue, shares []share) (changed []int) {
+func (p *Problem) balance(takers *queue, shares []share) (changed []int) {
 	givers := newQueue(shares, richer)
 	var held map[int][]int
 	for p.findTaker(takers) && takers.shares[0].reluctance() == 0 && givers.Len() > 0 && givers.first().count > takers.first().count+1 {
@@ -86,10 +91,10 @@ func (p *problem) balance(takers *queue, shares []share) (changed []int) {
 		giver := &shares[givers.first().worker]
 		lanes := held[giver.worker]
 		i := p.evenest(lanes, giver.load, takers.first().load)
-		if takers.first().quota != unlimited {
+		if takers.first().quota != Unlimited {
 			i = 0
 		}
-		if mayTake := func(number int) bool { return p.mayTake(takers.first().worker, giver.worker, number) }; !mayTake(lanes[i]) {
+		if mayTake := func(number int) bool { return p.MayTake(takers.first().worker, giver.worker, number) }; !mayTake(lanes[i]) {
 			if i = slices.IndexFunc(lanes, mayTake); i < 0 {
 				heap.Pop(givers)
 				continue
@@ -98,7 +103,7 @@ func (p *problem) balance(takers *queue, shares []share) (changed []int) {
 		number := lanes[i]
 		held[giver.worker] = slices.Delete(lanes, i, i+1)
 
-		giver.add(p.lanes[number], -1)
+		giver.add(p.Lanes[number], -1)
 		givers.replaceFirst(*giver)
 		p.give(number, takers, shares)
 		changed = append(changed, number)
@@ -106,26 +111,27 @@ func (p *problem) balance(takers *queue, shares []share) (changed []int) {
 	return changed
 }
 
-func (p *problem) mayTake(taker, giver, number int) bool {
-	if p.members[taker] == p.members[giver] {
-		return !p.fixed[number]
+// MayTake reports whether a lane may pass from one worker to another.
+func (p *Problem) MayTake(taker, giver, number int) bool {
+	if p.Members[taker] == p.Members[giver] {
+		return !p.Fixed[number]
 	}
-	return !slices.Contains(p.turns[number], uint32(p.members[taker]))
+	return !slices.Contains(p.Turns[number], uint32(p.Members[taker]))
 }
 
 // lanesOfWorkersAbove lists the lanes of each worker with more than count, loose
 // ones first, and otherwise by rising load.
-func (p *problem) lanesOfWorkersAbove(count int, shares []share) map[int][]int {
+func (p *Problem) lanesOfWorkersAbove(count int, shares []share) map[int][]int {
 	held := map[int][]int{}
-	for number, l := range p.lanes {
-		if shares[l.worker].count > count {
-			held[l.worker] = append(held[l.worker], number)
+	for number, l := range p.Lanes {
+		if shares[l.Worker].count > count {
+			held[l.Worker] = append(held[l.Worker], number)
 		}
 	}
 	for _, lanes := range held {
 		slices.SortStableFunc(lanes, func(a, b int) int {
-			x, y := p.lanes[a], p.lanes[b]
-			return cmp.Or(cmp.Compare(oneIf(y.loose), oneIf(x.loose)), cmp.Compare(x.load, y.load))
+			x, y := p.Lanes[a], p.Lanes[b]
+			return cmp.Or(cmp.Compare(oneIf(y.Loose), oneIf(x.Loose)), cmp.Compare(x.Load, y.Load))
 		})
 	}
 	return held
@@ -134,34 +140,34 @@ func (p *problem) lanesOfWorkersAbove(count int, shares []share) map[int][]int {
 // evenest picks from a giver's sorted lanes a loose one, or else the one that leaves
 // giver and taker with the most even loads. Of two as good it picks the lighter,
 // whose pause delays fewer events.
-func (p *problem) evenest(lanes []int, giver, taker uint64) int {
-	if p.lanes[lanes[0]].loose || giver <= taker {
+func (p *Problem) evenest(lanes []int, giver, taker uint64) int {
+	if p.Lanes[lanes[0]].Loose || giver <= taker {
 		return 0
 	}
 	gap := giver - taker
 	i, _ := slices.BinarySearchFunc(lanes, gap/2, func(number int, half uint64) int {
-		return cmp.Compare(p.lanes[number].load, half)
+		return cmp.Compare(p.Lanes[number].Load, half)
 	})
-	if i == len(lanes) || i > 0 && p.lanes[lanes[i-1]].load+p.lanes[lanes[i]].load >= gap {
+	if i == len(lanes) || i > 0 && p.Lanes[lanes[i-1]].Load+p.Lanes[lanes[i]].Load >= gap {
 		return i - 1
 	}
 	return i
 }
 
 // findTaker drops takers until the first is one whose member may take a lane, or none is left.
-func (p *problem) findTaker(takers *queue) bool {
-	for takers.Len() > 0 && p.allowances[p.members[takers.first().worker]] == 0 {
+func (p *Problem) findTaker(takers *queue) bool {
+	for takers.Len() > 0 && p.Allowances[p.Members[takers.first().worker]] == 0 {
 		heap.Pop(takers)
 	}
 	return takers.Len() > 0
 }
 
-func (p *problem) give(number int, takers *queue, shares []share) {
+func (p *Problem) give(number int, takers *queue, shares []share) {
 	p.findTaker(takers)
 	taker := &shares[takers.first().worker]
-	p.lanes[number].worker = taker.worker
-	p.allowances[p.members[taker.worker]]--
-	taker.add(p.lanes[number], 1)
+	p.Lanes[number].Worker = taker.worker
+	p.Allowances[p.Members[taker.worker]]--
+	taker.add(p.Lanes[number], 1)
 	takers.replaceFirst(*taker)
 }
 
@@ -173,10 +179,10 @@ func oneIf(so bool) int {
 }
 
 // add counts a lane in or, with a sign of -1, out.
-func (s *share) add(l planLane, sign int) {
+func (s *share) add(l Lane, sign int) {
 	s.count += sign
-	s.loose += sign * oneIf(l.loose)
-	s.load += uint64(sign) * l.load
+	s.loose += sign * oneIf(l.Loose)
+	s.load += uint64(sign) * l.Load
 }
 
 func (s *share) reluctance() int { return 2*oneIf(s.unheard) + oneIf(s.count >= s.quota) }

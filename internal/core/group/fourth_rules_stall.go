@@ -6,8 +6,10 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
+// The fourth to sixth rules judge lanes by this file.
+//
 // An owner answers only for how much older a lane gets in its hands, counted from the lane's baseline.
-// That moves on when the lane comes from another member, is on time, or shares the trouble of trouble.go.
+// That moves on when the lane comes from another member, is on time, or shares the trouble of fourth_rules_trouble.go.
 
 const (
 	// From outside, a slow handler and a hostile one look alike, but a hostile member
@@ -29,18 +31,11 @@ const (
 	slowPace = 8
 )
 
-// onTime leaves a margin below the stall age, so that when every worker stops at once
-// most lanes are late before the first is stalled.
-func onTime(env Env, l *wire.GroupLaneState, stallAge int64) bool { return age(env, l) < stallAge/2 }
-
-func (g *group) few() int { return max(1, len(g.open)/fewLanes) }
-
-// takeStalledLanes asks for the lanes that their owners let fall behind, and holds those members back.
-func (g *group) takeStalledLanes(env Env, turnover []turnover, advanced []bool) {
+func judgeUnderFourthRules(g *group, env Env, f figures) []verdict {
 	stallAge := g.config(env).StallAge
 	c := g.takeCensus(env, stallAge)
-	t := g.surveyTrouble(env, c, turnover)
-	g.reviewCeiling(env, c, advanced)
+	t := g.surveyTrouble(env, c, f.turnover)
+	g.reviewCeiling(env, c, f.advanced)
 	verdicts := make([]verdict, len(g.Standings))
 	for _, l := range g.Lanes {
 		l.Busier = env.sixthRules() && (t.busier(l) || l.Busier && !onTime(env, l, stallAge))
@@ -78,9 +73,7 @@ func (g *group) takeStalledLanes(env Env, turnover []turnover, advanced []bool) 
 			v.lost, v.blamed = v.lost || !l.TurnOver || !t.toils(env, l), v.blamed || !innocent
 		}
 	}
-	for member, v := range verdicts {
-		g.penalise(env, uint32(member), v)
-	}
+	return verdicts
 }
 
 // limit returns by how much a late lane may age with its member, and whether that member may be blameless.
@@ -159,15 +152,5 @@ func (g *group) passToColleague(env Env, l *wire.GroupLaneState, owner holding) 
 			l.Target = w.Id
 			return
 		}
-	}
-}
-
-// askBack starts the handoff of a stalled lane.
-func (g *group) askBack(env Env, l *wire.GroupLaneState) {
-	g.askToGiveUp(env, l, wire.Cause_CAUSE_STALL)
-	l.Target, l.TurnOver = 0, env.fifthRules()
-	// If the lane is slow for everyone, someone must be left to finish it.
-	if l.Stalls == 0 || !g.firstRoundOfParticipants(env, l) {
-		l.Stalls = min(l.Stalls+1, maxStalls)
 	}
 }

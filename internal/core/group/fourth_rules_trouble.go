@@ -8,9 +8,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// turnover is what a member's lanes got and committed since the last review.
-type turnover struct{ appended, committed uint64 }
-
 // trouble is what one review finds of the group as a whole. No f members can bend any of it in their favour.
 type trouble struct {
 	census
