@@ -248,6 +248,7 @@ type SweepStep struct {
 	// For each of the rows' bundles, those of its events' origins.
 	Time          []int64  `protobuf:"varint,3,rep,packed,name=time,proto3" json:"time,omitempty"`
 	Height        []uint64 `protobuf:"varint,4,rep,packed,name=height,proto3" json:"height,omitempty"`
+	Shared        []bool   `protobuf:"varint,5,rep,packed,name=shared,proto3" json:"shared,omitempty"` // and as in a PartList
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +307,13 @@ func (x *SweepStep) GetTime() []int64 {
 func (x *SweepStep) GetHeight() []uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return nil
+}
+
+func (x *SweepStep) GetShared() []bool {
+	if x != nil {
+		return x.Shared
 	}
 	return nil
 }
@@ -518,7 +526,7 @@ func (x *SpoolHoldings) GetRoom() int64 {
 type LaneHolding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bounds        []uint64               `protobuf:"varint,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"` // the first offset and the end of each range, in order
-	Awaited       bool                   `protobuf:"varint,2,opt,name=awaited,proto3" json:"awaited,omitempty"`      // an owner of the lane is behind at this home
+	Owners        []*LateOwner           `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,9 +568,62 @@ func (x *LaneHolding) GetBounds() []uint64 {
 	return nil
 }
 
-func (x *LaneHolding) GetAwaited() bool {
+func (x *LaneHolding) GetOwners() []*LateOwner {
 	if x != nil {
-		return x.Awaited
+		return x.Owners
+	}
+	return nil
+}
+
+// LateOwner is a worker that is behind on a lane of its own at a home.
+type LateOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
+	Yields        bool                   `protobuf:"varint,2,opt,name=yields,proto3" json:"yields,omitempty"` // its group must give way to one that is on time
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateOwner) Reset() {
+	*x = LateOwner{}
+	mi := &file_spool_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateOwner) ProtoMessage() {}
+
+func (x *LateOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_spool_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateOwner.ProtoReflect.Descriptor instead.
+func (*LateOwner) Descriptor() ([]byte, []int) {
+	return file_spool_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LateOwner) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *LateOwner) GetYields() bool {
+	if x != nil {
+		return x.Yields
 	}
 	return false
 }
@@ -578,7 +639,7 @@ type SpoolCall struct {
 
 func (x *SpoolCall) Reset() {
 	*x = SpoolCall{}
-	mi := &file_spool_proto_msgTypes[9]
+	mi := &file_spool_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +651,7 @@ func (x *SpoolCall) String() string {
 func (*SpoolCall) ProtoMessage() {}
 
 func (x *SpoolCall) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[9]
+	mi := &file_spool_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +664,7 @@ func (x *SpoolCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpoolCall.ProtoReflect.Descriptor instead.
 func (*SpoolCall) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{9}
+	return file_spool_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SpoolCall) GetStamp() *HistoryStamp {
@@ -634,7 +695,7 @@ type SpoolAsk struct {
 
 func (x *SpoolAsk) Reset() {
 	*x = SpoolAsk{}
-	mi := &file_spool_proto_msgTypes[10]
+	mi := &file_spool_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +707,7 @@ func (x *SpoolAsk) String() string {
 func (*SpoolAsk) ProtoMessage() {}
 
 func (x *SpoolAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[10]
+	mi := &file_spool_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +720,7 @@ func (x *SpoolAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpoolAsk.ProtoReflect.Descriptor instead.
 func (*SpoolAsk) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{10}
+	return file_spool_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SpoolAsk) GetTopic() uint32 {
@@ -716,7 +777,7 @@ type SpoolPiece struct {
 
 func (x *SpoolPiece) Reset() {
 	*x = SpoolPiece{}
-	mi := &file_spool_proto_msgTypes[11]
+	mi := &file_spool_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +789,7 @@ func (x *SpoolPiece) String() string {
 func (*SpoolPiece) ProtoMessage() {}
 
 func (x *SpoolPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[11]
+	mi := &file_spool_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +802,7 @@ func (x *SpoolPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpoolPiece.ProtoReflect.Descriptor instead.
 func (*SpoolPiece) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{11}
+	return file_spool_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SpoolPiece) GetBefore() []byte {
@@ -785,12 +846,13 @@ const file_spool_proto_rawDesc = "" +
 	"\n" +
 	"TopicNeeds\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
-	"\x04from\x18\x02 \x03(\x04R\x04from\"\x88\x01\n" +
+	"\x04from\x18\x02 \x03(\x04R\x04from\"\xa0\x01\n" +
 	"\tSweepStep\x12&\n" +
 	"\x04runs\x18\x01 \x03(\v2\x12.tallylog.SweptRunR\x04runs\x12'\n" +
 	"\x04rows\x18\x02 \x01(\v2\x13.tallylog.EventRowsR\x04rows\x12\x12\n" +
 	"\x04time\x18\x03 \x03(\x03R\x04time\x12\x16\n" +
-	"\x06height\x18\x04 \x03(\x04R\x06height\"\x8a\x01\n" +
+	"\x06height\x18\x04 \x03(\x04R\x06height\x12\x16\n" +
+	"\x06shared\x18\x05 \x03(\bR\x06shared\"\x8a\x01\n" +
 	"\bSweptRun\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x12\n" +
@@ -805,10 +867,13 @@ const file_spool_proto_rawDesc = "" +
 	"\rSpoolHoldings\x12+\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x15.tallylog.LaneHoldingR\x05lanes\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x03R\bcapacity\x12\x12\n" +
-	"\x04room\x18\x03 \x01(\x03R\x04room\"?\n" +
+	"\x04room\x18\x03 \x01(\x03R\x04room\"R\n" +
 	"\vLaneHolding\x12\x16\n" +
-	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12\x18\n" +
-	"\aawaited\x18\x02 \x01(\bR\aawaited\"a\n" +
+	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12+\n" +
+	"\x06owners\x18\x02 \x03(\v2\x13.tallylog.LateOwnerR\x06owners\"7\n" +
+	"\tLateOwner\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
+	"\x06yields\x18\x02 \x01(\bR\x06yields\"a\n" +
 	"\tSpoolCall\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.tallylog.HistoryStampR\x05stamp\x12&\n" +
 	"\x04asks\x18\x02 \x03(\v2\x12.tallylog.SpoolAskR\x04asks\"\x96\x01\n" +
@@ -838,7 +903,7 @@ func file_spool_proto_rawDescGZIP() []byte {
 	return file_spool_proto_rawDescData
 }
 
-var file_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_spool_proto_goTypes = []any{
 	(*HistoryStamp)(nil),  // 0: tallylog.HistoryStamp
 	(*SweepOrder)(nil),    // 1: tallylog.SweepOrder
@@ -849,29 +914,31 @@ var file_spool_proto_goTypes = []any{
 	(*SweepAnswer)(nil),   // 6: tallylog.SweepAnswer
 	(*SpoolHoldings)(nil), // 7: tallylog.SpoolHoldings
 	(*LaneHolding)(nil),   // 8: tallylog.LaneHolding
-	(*SpoolCall)(nil),     // 9: tallylog.SpoolCall
-	(*SpoolAsk)(nil),      // 10: tallylog.SpoolAsk
-	(*SpoolPiece)(nil),    // 11: tallylog.SpoolPiece
-	(*LaneList)(nil),      // 12: tallylog.LaneList
-	(*EventRows)(nil),     // 13: tallylog.EventRows
+	(*LateOwner)(nil),     // 9: tallylog.LateOwner
+	(*SpoolCall)(nil),     // 10: tallylog.SpoolCall
+	(*SpoolAsk)(nil),      // 11: tallylog.SpoolAsk
+	(*SpoolPiece)(nil),    // 12: tallylog.SpoolPiece
+	(*LaneList)(nil),      // 13: tallylog.LaneList
+	(*EventRows)(nil),     // 14: tallylog.EventRows
 }
 var file_spool_proto_depIdxs = []int32{
 	0,  // 0: tallylog.SweepOrder.stamp:type_name -> tallylog.HistoryStamp
 	2,  // 1: tallylog.SweepOrder.survey:type_name -> tallylog.SweepSurvey
 	4,  // 2: tallylog.SweepOrder.step:type_name -> tallylog.SweepStep
 	3,  // 3: tallylog.SweepSurvey.needs:type_name -> tallylog.TopicNeeds
-	12, // 4: tallylog.SweepSurvey.late:type_name -> tallylog.LaneList
+	13, // 4: tallylog.SweepSurvey.late:type_name -> tallylog.LaneList
 	5,  // 5: tallylog.SweepStep.runs:type_name -> tallylog.SweptRun
-	13, // 6: tallylog.SweepStep.rows:type_name -> tallylog.EventRows
+	14, // 6: tallylog.SweepStep.rows:type_name -> tallylog.EventRows
 	7,  // 7: tallylog.SweepAnswer.holdings:type_name -> tallylog.SpoolHoldings
 	8,  // 8: tallylog.SpoolHoldings.lanes:type_name -> tallylog.LaneHolding
-	0,  // 9: tallylog.SpoolCall.stamp:type_name -> tallylog.HistoryStamp
-	10, // 10: tallylog.SpoolCall.asks:type_name -> tallylog.SpoolAsk
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 9: tallylog.LaneHolding.owners:type_name -> tallylog.LateOwner
+	0,  // 10: tallylog.SpoolCall.stamp:type_name -> tallylog.HistoryStamp
+	11, // 11: tallylog.SpoolCall.asks:type_name -> tallylog.SpoolAsk
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_spool_proto_init() }
@@ -886,7 +953,7 @@ func file_spool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spool_proto_rawDesc), len(file_spool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
