@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/archive"
@@ -46,8 +47,7 @@ func WithS3(s S3) ArchiveOption { return func(o *archiveOptions) { o.s3 = s } }
 // WithProfile has private topics' events opened with the reading keys of the profile at a path.
 func WithProfile(path string) ArchiveOption { return func(o *archiveOptions) { o.profile = path } }
 
-// ArchivedBy refuses an archive that another member has signed for. That a search by an index misses nothing
-// rests on the signer's word, so without this a hostile member and the bucket could together hide events from one.
+// ArchivedBy refuses an archive that another member has signed for, and trusts this one as [ArchiveHead.Trusted] says.
 func ArchivedBy(member string) ArchiveOption { return func(o *archiveOptions) { o.member = member } }
 
 // OpenArchive takes s3://BUCKET/PREFIX or the path of a folder, and the path of a cluster file, which may be empty for a profile's own.
@@ -88,6 +88,19 @@ func (a *Archive) topic(ctx context.Context, name string) (*archive.Topic, error
 	return t, errors.Join(t.CheckRevoked(a.barring), a.checkSigner(name, t.Cluster.Member(t.Member).GetName()))
 }
 
+// owner names the member whose word is taken, if there is one.
+func (a *Archive) owner() string {
+	if a.member == "" && a.profile != nil {
+		return a.chain.Cluster().Member(a.profile.Credential.Member).GetName()
+	}
+	return a.member
+}
+
+// trusts takes a topic that has passed checkSigner.
+func (a *Archive) trusts(t *archive.Topic) bool {
+	return a.member != "" || a.profile != nil && a.profile.Credential.Member == t.Member
+}
+
 func (a *Archive) checkSigner(topic, signer string) error {
 	if a.member != "" && signer != a.member {
 		return fmt.Errorf("%s/head is signed for %s, and not for %s", topic, signer, a.member)
@@ -118,8 +131,30 @@ func (a *Archive) Cut(ctx context.Context, topic string, at time.Time) (Cut, err
 	return Cut{topic, at, ends}, err
 }
 
-// Read is like [Client.Read], but ends where the archive does. It uses an index of the span's Key or Header if there
-// is one. An object that is missing or changed ends it with an error, and never leaves a gap.
+// ArchiveHead is how far an archive has a topic.
+type ArchiveHead struct {
+	// It has every event up to At, which are those below Ends. It may be an old copy, so only At says how recent they are.
+	Cut
+	// Member is whose archiver signed for it.
+	Member string
+	// Trusted is set if that is the profile's member, or the one of [ArchivedBy]. Otherwise a search uses no index, and so
+	// reads every step, and a read with no start fails unless the archive starts as early as any listed member's must.
+	Trusted bool
+}
+
+// Head says where the archive ends. To read as far as that, give a span the To of maps.Collect(slices.All(head.Ends)).
+func (a *Archive) Head(ctx context.Context, topic string) (ArchiveHead, error) {
+	t, err := a.topic(ctx, topic)
+	if err != nil {
+		return ArchiveHead{}, err
+	}
+	_, ends, err := t.Offsets(ctx)
+	return ArchiveHead{Cut{topic, time.Unix(0, t.Time).UTC(), ends}, t.Cluster.Member(t.Member).GetName(), a.trusts(t)}, err
+}
+
+// Read is like [Client.Read], but no archive knows where the topic ends now. So the span's To must end every lane, as those
+// of a cut or of [Archive.Head] do, and the archive must reach both that and Since. It uses a trusted index of the span's Key
+// or Header if there is one. An object that is missing or changed ends it with an error, and never leaves a gap.
 func (a *Archive) Read(ctx context.Context, span Span) iter.Seq2[Record, error] {
 	return singly(a.ReadBatches(ctx, span))
 }
@@ -142,9 +177,13 @@ func (a *Archive) read(ctx context.Context, span Span, yield func([]Record, erro
 	if err != nil {
 		return err
 	}
-	s := archive.Selection{Lanes: map[uint32]archive.Range{}, Keys: a.keys()}
+	s := archive.Selection{Lanes: map[uint32]archive.Range{}, Keys: a.keys(), Trusted: a.trusts(t)}
 	for _, number := range lanes {
 		r := archive.Range{Since: wire.Time(span.Since), To: span.endOf(uint32(number), t.Splits)}
+		if r.To == math.MaxUint64 {
+			return invalid(fmt.Errorf("lane %d has no end, and the archive reaches only to %s: give the span's To the ends of a cut, or of the archive's head",
+				number, time.Unix(0, t.Time).UTC().Format(time.RFC3339)))
+		}
 		if from, given := span.From[number]; given {
 			r.From = &from
 		}
@@ -244,10 +283,7 @@ type ArchivedTopic struct {
 // its archive_age, and must reach through, unless that is zero. The error joins one for each object that is missing, changed
 // or out of date. Unless [ArchivedBy] or the profile names its signer, an archive must start as early as any listed member's. Progress, which may be nil, counts steps.
 func (a *Archive) Verify(ctx context.Context, through time.Time, progress func(done, total uint64)) (topics []ArchivedTopic, _ error) {
-	check := archive.Check{Through: wire.Time(through), Owner: a.member, Barring: a.barring, Backup: a.inS3, Keys: a.keys(), Progress: progress}
-	if a.member == "" && a.profile != nil {
-		check.Owner = a.chain.Cluster().Member(a.profile.Credential.Member).GetName()
-	}
+	check := archive.Check{Through: wire.Time(through), Owner: a.owner(), Barring: a.barring, Backup: a.inS3, Keys: a.keys(), Progress: progress}
 	reports, faults := archive.Verify(ctx, a.bucket, a.chain, check)
 	for _, r := range reports {
 		topics, faults = append(topics, ArchivedTopic(r)), append(faults, a.checkSigner(r.Topic, r.Member))

@@ -123,7 +123,7 @@ func TestAnIdleOrUnlistedTopicsLastStepsGoAtTheirAge(t *testing.T) {
 				t.Errorf("its lanes are %v: %v", lanes, err)
 			}
 			left, _ := filepath.Glob(r.dir + "/*/steps/*/*")
-			_, err := collect(r.open().Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, From: map[int]uint64{0: 0}}))
+			_, err := collect(r.open().Read(t.Context(), r.toHead(tallylog.Span{Topic: tallytest.Topic, From: map[int]uint64{0: 0}})))
 			if r.verify().Events > 0 || len(left) > 0 || !errors.Is(err, tallylog.ErrTrimmed) {
 				t.Fatalf("it has %v, and a read gives %v", left, err)
 			}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -87,13 +88,22 @@ func (r archiveRig) verify(options ...tallylog.ArchiveOption) tallylog.ArchivedT
 	return topics[0]
 }
 
+// toHead ends a span where the archive does.
+func (r archiveRig) toHead(span tallylog.Span) tallylog.Span {
+	r.Helper()
+	head, err := r.open().Head(r.Context(), span.Topic)
+	must(r.T, err)
+	span.To = maps.Collect(slices.All(head.Ends))
+	return span
+}
+
 // wantAsLive requires that the archive gives what the cluster does, which is so many events.
 func (r archiveRig) wantAsLive(c *tallylog.Client, count int, span tallylog.Span, options ...tallylog.ArchiveOption) []tallylog.Record {
 	r.Helper()
 	span.Topic, span.UntilEnd = tallytest.Topic, true
 	want, err := collect(c.Read(r.Context(), span))
 	must(r.T, err)
-	got, err := collect(r.open(options...).Read(r.Context(), span))
+	got, err := collect(r.open(options...).Read(r.Context(), r.toHead(span)))
 	byLane := func(records []tallylog.Record) []tallylog.Record {
 		return slices.SortedStableFunc(slices.Values(records), func(a, b tallylog.Record) int { return cmp.Compare(a.Lane, b.Lane) })
 	}
@@ -236,10 +246,10 @@ func TestAPrivateTopicStaysPrivateInAnArchive(t *testing.T) {
 				r.wantAsLive(reader, 8, tallylog.Span{Key: countedKey(3)}, as(member))
 				r.wantAsLive(reader, 20, toOnePayee, as(member))
 			}
-			if err := firstError(r.open().Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, Key: countedKey(3)})); !errors.Is(err, tallylog.ErrNoReadingKey) {
+			if err := firstError(r.open().Read(t.Context(), r.toHead(tallylog.Span{Topic: tallytest.Topic, Key: countedKey(3)}))); !errors.Is(err, tallylog.ErrNoReadingKey) {
 				t.Errorf("a search with no key: %v", err)
 			}
-			absent, _ := collect(r.open(as(0)).ReadBatches(t.Context(), tallylog.Span{Topic: tallytest.Topic, Key: []byte("nobody")}))
+			absent, _ := collect(r.open(as(0)).ReadBatches(t.Context(), r.toHead(tallylog.Span{Topic: tallytest.Topic, Key: []byte("nobody")})))
 			if len(absent) == 0 != (keeper == 0) || r.verify(as(0)).Unchecked > 0 || r.verify().Unchecked > 0 != (keeper == 0) {
 				t.Errorf("member %d's index leaves %d runs to search, and gives %+v", keeper, len(absent), r.verify())
 			}
@@ -402,7 +412,7 @@ func TestAnArchiveIsSoundOnceARecoveryHasGivenUpItsTopicOrItsListing(t *testing.
 			}
 		}
 		want("payments 40 false\nquiet 0 true\nrefunds 0 true\n")
-		if records, err := collect(r.open().Read(t.Context(), tallylog.Span{Topic: "refunds"})); err == nil {
+		if records, err := collect(r.open().Read(t.Context(), tallylog.Span{Topic: "refunds"})); err == nil || errors.Is(err, tallylog.ErrInvalid) { // which is for its lack of an end
 			t.Errorf("a reader gets %v", records)
 		}
 		applyChanges(t, cluster, create("refunds"))

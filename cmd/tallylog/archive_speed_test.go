@@ -58,7 +58,7 @@ func BenchmarkArchive(b *testing.B) {
 	}
 	b.Run("all-cores", func(b *testing.B) { together(b, bytes, "exec tallylog archive run --until-end --to "+b.TempDir()) })
 	b.Run("verify", func(b *testing.B) { together(b, bytes, "exec tallylog archive verify "+dir) })
-	b.Run("consume", func(b *testing.B) { together(b, bytes, "exec tallylog consume payments --archive "+dir) })
+	b.Run("consume", func(b *testing.B) { together(b, bytes, "exec tallylog consume payments --to-head --archive "+dir) })
 	b.Run("prove", func(b *testing.B) {
 		file, _, err := config.LoadOffline("", cluster.Profile())
 		chain := file.Chain

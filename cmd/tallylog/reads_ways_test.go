@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -53,8 +54,8 @@ func (r *readers) ways() []way {
 	return []way{
 		{"the Go client", r.inGo(r.client), all[:3], false, never},
 		{"an archive in Go", r.inGo(r.archive), all[:3], true, never},
-		{"consume", r.byCommand(), all, false, never},
-		{"consume --archive", r.byCommand("--archive", "a"), all, true, never},
+		{"consume", r.byCommand("--until-end"), all, false, never},
+		{"consume --archive", r.byCommand("--to-head", "--archive", "a"), all, true, r.startsPastTheHead},
 		{byGroup, r.inGroup, all, false, r.startsPastAnEnd},
 		{"the gateway", r.throughGateway, all[1:3], false, r.looksUpPastLost},
 	}
@@ -98,6 +99,12 @@ func (r *readers) inGo(from source) func(context.Context, bounds) ([]seen, error
 			for lane, end := range cut.Ends {
 				span.To[lane] = end
 			}
+		} else if archive, ok := from.(*tallylog.Archive); ok {
+			head, err := archive.Head(ctx, r.topic)
+			if err != nil {
+				return nil, err
+			}
+			span.To = maps.Collect(slices.All(head.Ends))
 		}
 		for record, err := range from.Read(ctx, span) {
 			if err != nil {
@@ -109,10 +116,10 @@ func (r *readers) inGo(from source) func(context.Context, bounds) ([]seen, error
 	}
 }
 
-func (r *readers) byCommand(flags ...string) func(context.Context, bounds) ([]seen, error) {
+func (r *readers) byCommand(end string, flags ...string) func(context.Context, bounds) ([]seen, error) {
 	return func(_ context.Context, b bounds) ([]seen, error) {
 		if b.end == 0 {
-			return r.consume(slices.Concat(flags, r.flags(b), []string{"--until-end"})...)
+			return r.consume(slices.Concat(flags, r.flags(b), []string{end})...)
 		}
 		return r.consume(slices.Concat(flags, r.flags(b))...)
 	}
@@ -138,6 +145,16 @@ func (r *readers) inGroup(_ context.Context, b bounds) ([]seen, error) {
 	got, err := r.consume("--group", name, "--until-end")
 	r.ts.Check(r.ts.Exec("tallylog", "group", "delete", name))
 	return got, err
+}
+
+// startsPastTheHead finds the bounds at which no lane of the archive can start.
+func (r *readers) startsPastTheHead(b bounds) bool {
+	for lane := range r.lanes {
+		if uint64(b.start) <= r.endAfter(lane, len(r.marks)) {
+			return false
+		}
+	}
+	return b.kind == fromOffset && b.end == 0
 }
 
 // startsPastAnEnd finds the bounds that no group can have, since it would be committed beyond a lane's end.

@@ -3,8 +3,10 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -17,6 +19,7 @@ import (
 )
 
 // Range is a lane's events below the offset To: from the offset From if that is given, or else from the first that was appended at Since or later.
+// The greatest To stands for the head.
 type Range struct {
 	From  *uint64
 	Since int64
@@ -26,7 +29,9 @@ type Range struct {
 // Selection says which events to read.
 type Selection struct {
 	Lanes map[uint32]Range
-	// With a Field, steps and lanes in which an index rules out the Value are passed over.
+	// Trusted takes the signer's word for what no broker attests: that its indexes miss nothing, and where its archive starts.
+	Trusted bool
+	// With a Field, steps and lanes in which a trusted index rules out the Value are passed over.
 	Field Field
 	Value []byte
 	Keys  Keys
@@ -37,6 +42,9 @@ type Selection struct {
 func Read[T any](ctx context.Context, t *Topic, s Selection, use func(lane.Run) T) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		first, end, err := t.bounds(ctx, s.Lanes)
+		if err == nil {
+			err = s.checkOldest(ctx, t)
+		}
 		if err != nil {
 			yield(*new(T), err)
 			return
@@ -63,6 +71,21 @@ func Read[T any](ctx context.Context, t *Topic, s Selection, use func(lane.Run) 
 	}
 }
 
+// checkOldest is for a read with no start, from which a signer could hide events by leaving out the first steps.
+func (s Selection) checkOldest(ctx context.Context, t *Topic) error {
+	for _, r := range s.Lanes {
+		if s.Trusted || r.From != nil || r.Since > 0 || r.To == 0 {
+			continue
+		}
+		err := t.checkLongest(ctx)
+		if errors.Is(err, errLateStart) {
+			return fmt.Errorf("%w: give a start, or take the word of %s, which signed it, with --archived-by", err, t.Cluster.Member(t.Member).GetName())
+		}
+		return err
+	}
+	return nil
+}
+
 func (d dates) begunBy(r Range, e edge, number uint32) bool {
 	if r.From != nil {
 		return *r.From < min(r.To, e.offset(number))
@@ -87,7 +110,7 @@ func (d dates) trim(r Range, s *Step, run lane.Run) lane.Run {
 	return lane.Run{Lane: run.Lane, Before: run.Head(from), Entries: run.Entries[from:max(from, index(r.To))]}
 }
 
-// bounds returns the steps that have any events of some ranges.
+// bounds returns the steps that have any events of some ranges. It fails if the head does not reach a time to start at, or an end.
 func (t *Topic) bounds(ctx context.Context, lanes map[uint32]Range) (first, end uint64, err error) {
 	some := func(holds func(uint32, Range) bool) bool {
 		for number, r := range lanes {
@@ -96,6 +119,11 @@ func (t *Topic) bounds(ctx context.Context, lanes map[uint32]Range) (first, end 
 			}
 		}
 		return false
+	}
+	for _, r := range lanes {
+		if r.From == nil && r.Since > 0 && !t.reaches(r.Since) {
+			return 0, 0, t.endsBefore(r.Since)
+		}
 	}
 	first, end = t.First, t.End
 	if some(func(_ uint32, r Range) bool { return r.From != nil || r.Since > 0 }) {
@@ -106,8 +134,25 @@ func (t *Topic) bounds(ctx context.Context, lanes map[uint32]Range) (first, end 
 	}
 	if err == nil && !some(func(_ uint32, r Range) bool { return r.To == math.MaxUint64 }) {
 		end, err = t.search(ctx, func(e edge) bool { return !some(func(number uint32, r Range) bool { return e.offset(number) < r.To }) })
+		if err == nil && end == t.End && some(func(_ uint32, r Range) bool { return r.To > 0 }) {
+			err = t.checkEnds(ctx, lanes)
+		}
 	}
 	return first, min(end+1, t.End), err
+}
+
+// checkEnds fails if a range goes on past the archive's last event.
+func (t *Topic) checkEnds(ctx context.Context, lanes map[uint32]Range) error {
+	last, err := t.nearest(ctx, t.End-1)
+	if err != nil {
+		return err
+	}
+	for _, number := range slices.Sorted(maps.Keys(lanes)) {
+		if end, to := last.Extent(number).End.End, lanes[number].To; end < to {
+			return fmt.Errorf("%s/%s: the archive reaches only to %s, where lane %d ends at offset %d, and not to offset %d%s", t.name, headObject, moment(t.Time), number, end, to, whyShort)
+		}
+	}
+	return nil
 }
 
 // nearest is Step, but for an archive with no step it gives one that has no events, and says where the lanes stand. It fails if the head cannot tell.
@@ -146,7 +191,7 @@ type terms func(*wire.ArchiveScheme) []entry
 
 func (s Selection) terms(t *Topic) terms {
 	return func(scheme *wire.ArchiveScheme) []entry {
-		if !hasField(scheme, s.Field) {
+		if !s.Trusted || !hasField(scheme, s.Field) {
 			return nil
 		}
 		terms := []entry{term(nil, s.Field, s.Value)}
@@ -272,6 +317,8 @@ func (t *Topic) EndsAt(ctx context.Context, at int64) ([]uint64, error) {
 	return ends, cmp.Or(err, undated)
 }
 
+const whyShort = ": it is an old copy, or its archiver is behind"
+
 func (t *Topic) endsBefore(at int64) error {
-	return fmt.Errorf("%s/%s: the archive reaches only to %s, and not to %s", t.name, headObject, moment(t.Time), moment(at))
+	return fmt.Errorf("%s/%s: the archive reaches only to %s, and not to %s%s", t.name, headObject, moment(t.Time), moment(at), whyShort)
 }

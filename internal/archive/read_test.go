@@ -32,11 +32,17 @@ func TestAReadHasExactlyItsOffsetsOrTimes(t *testing.T) {
 	inMadeUpTime(t, func(c *cluster) {
 		c.grow(12)
 		t := c.open(c.archive(newMemory()))
+		_, lanesEnds, err := t.Offsets(c.Context())
+		must(c, err)
 		for from := range uint64(30) {
 			want := slices.DeleteFunc(slices.Concat(c.sent...), func(e string) bool {
 				return e[5:13] < fmt.Sprintf("%08d", from) || e[5:13] >= fmt.Sprintf("%08d", from+3)
 			})
-			if got, err := c.read(t, c.everyLane(Range{From: &from, To: from + 3})); err != nil || !slices.Equal(got, want) {
+			s := Selection{Lanes: map[uint32]Range{}}
+			for number, end := range lanesEnds {
+				s.Lanes[uint32(number)] = Range{From: &from, To: min(from+3, end)}
+			}
+			if got, err := c.read(t, s); err != nil || !slices.Equal(got, want) {
 				c.Fatalf("from offset %d come %v: %v", from, got, err)
 			}
 		}
@@ -170,6 +176,56 @@ func TestAReadFailsOnlyOnALostStepThatItNeeds(t *testing.T) {
 				if got, err := c.read(c.open(b), span); len(want) < 2 || (err != nil) != (i == 19) || err == nil && !slices.Equal(got, want) {
 					c.Fatalf("with %d steps lost, step %d gives %v: %v", i+1, step, got, err)
 				}
+			}
+		}
+	})
+}
+
+func TestAReadFailsIfTheHeadDoesNotReachItsStartOrItsEnd(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(3)
+		old, hot := c.open(c.archive(newMemory())), c.keyed("hot", "").Lane.Number
+		_, ends, err := old.Offsets(c.Context())
+		must(c, err)
+		c.grow(1)
+		fresh := c.open(c.archive(newMemory()))
+		for _, r := range []Range{{To: ends[hot] + 1}, {From: &ends[hot], To: ends[hot] + 1}, {Since: old.Time + 1, To: math.MaxUint64}} {
+			s := Selection{Lanes: map[uint32]Range{hot: r}}
+			if got, err := c.read(fresh, s); err != nil || len(got) == 0 {
+				c.Fatalf("a fresh archive gives %v: %v", got, err)
+			}
+			got, err := c.read(old, s)
+			if wantError(c, err, "reaches only to"); len(got) > 0 {
+				c.Errorf("it fails only after %v", got)
+			}
+		}
+	})
+}
+
+func TestASignerThatIsNotTrustedHidesNoEvent(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(4)
+		sound, search := c.archive(newMemory()), c.ofKey("hot")
+		want, err := c.read(c.open(sound), search)
+		must(c, err)
+		for refusal, lie := range map[string]func(*wire.ArchiveHead){
+			"":                            func(h *wire.ArchiveHead) { h.Indexes[1].Root = nil },
+			"steps before it are missing": func(h *wire.ArchiveHead) { h.First = 1 },
+		} {
+			b := sound.clone()
+			t := c.open(b)
+			lie(t.head)
+			_, err := c.archiver(b, 1).putSigned(c.Context(), t.folder, headObject, domainHead, t.head)
+			must(c, err)
+			search.Trusted = true
+			if got, err := c.read(c.open(b), search); err != nil || len(got) >= len(want) {
+				c.Fatalf("the lie hides nothing: %v", err)
+			}
+			search.Trusted = false
+			if got, err := c.read(c.open(b), search); refusal != "" {
+				wantError(c, err, refusal)
+			} else if err != nil || !slices.Equal(got, want) {
+				c.Errorf("it gives %v: %v", got, err)
 			}
 		}
 	})

@@ -362,7 +362,7 @@ func (c *cluster) everyLane(r Range) Selection {
 }
 
 func (c *cluster) ofKey(key string) Selection {
-	return Selection{Lanes: map[uint32]Range{lane.OfKey([]byte(key), c.config.Lanes): {To: math.MaxUint64}}, Field: Key, Value: []byte(key)}
+	return Selection{Lanes: map[uint32]Range{lane.OfKey([]byte(key), c.config.Lanes): {To: math.MaxUint64}}, Trusted: true, Field: Key, Value: []byte(key)}
 }
 
 func (c *cluster) read(t *Topic, s Selection) (events []string, _ error) {

@@ -21,15 +21,19 @@ func (t *Topic) HoldsUnder(c *identity.Cluster) error {
 
 // IsLongest reports whether the archive goes back as far as any that its topic lists must.
 func (t *Topic) IsLongest(ctx context.Context) (bool, error) {
-	from := t.listing().From
-	for _, other := range t.head.Attested.Attested.Answer.GetLanes().GetTopic().GetRetention().GetArchives() {
-		from = min(from, other.From)
-	}
-	err := t.checkAbove(ctx, from)
+	err := t.checkLongest(ctx)
 	if errors.Is(err, errLateStart) || isFault(err) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+func (t *Topic) checkLongest(ctx context.Context) error {
+	from := t.listing().From
+	for _, other := range t.head.Attested.Attested.Answer.GetLanes().GetTopic().GetRetention().GetArchives() {
+		from = min(from, other.From)
+	}
+	return t.checkAbove(ctx, from)
 }
 
 // BackupFiles lists the backup in a bucket, whichever member signed it.

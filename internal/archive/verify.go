@@ -104,7 +104,7 @@ func Verify(ctx context.Context, b bucket.Bucket, chain *identity.Chain, check C
 	v := &verifier{Check: check, faults: faults, seed: maphash.MakeSeed(), tick: ticker(topics, check.Progress)}
 	for _, t := range owed(topics) {
 		if check.Through != 0 && !t.reaches(check.Through) && !t.endedBy(check.Through, topics) {
-			v.note(fmt.Errorf("%w: it is an old copy, or its archiver is behind, and --through says how far it must reach", t.endsBefore(check.Through)))
+			v.note(fmt.Errorf("%w, and --through says how far it must reach", t.endsBefore(check.Through)))
 		}
 	}
 	for _, t := range topics {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"maps"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -102,9 +103,10 @@ func (e *errand) noteArchive(ctx context.Context, dir string, through time.Time)
 		return err
 	}
 	_, faults := a.Verify(ctx, time.Time{}, nil)
-	records, unread := collect(a.Read(ctx, tallylog.Span{Topic: e.topic}))
+	head, unheaded := a.Head(ctx, e.topic)
+	records, unread := collect(a.Read(ctx, tallylog.Span{Topic: e.topic, To: maps.Collect(slices.All(head.Ends))}))
 	held := Entry{Kind: BackedUp, Began: through.UnixNano(), Note: filepath.Base(dir), Events: received(records), Outcome: Done}
-	if err := errors.Join(faults, unread); err != nil {
+	if err := errors.Join(faults, cmp.Or(unheaded, unread)); err != nil {
 		held.Outcome, held.Complaint = Failed, err.Error()
 	}
 	e.note(held)

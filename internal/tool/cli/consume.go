@@ -21,7 +21,7 @@ type consumeFlags struct {
 	lanes            []int
 	offset           offsetFlag
 	since, until     timeFlag
-	untilEnd         bool
+	untilEnd, toHead bool
 	count            uint64
 }
 
@@ -52,7 +52,7 @@ a line that is longer than the pipe holds needs Linux, and a pipe of the same us
   tallylog consume payments --lanes 3,7 --offset -10 --json
   tallylog consume payments --since 15m
   tallylog consume payments --key acct-1 --until-end --json
-  tallylog consume payments --archive s3://bank-0/log --cluster cluster.toml --key acct-1 --since 2027-01-01
+  tallylog consume payments --archive s3://bank-0/log --cluster cluster.toml --key acct-1 --since 2027-01-01 --to-head
   tallylog consume payments --group settlement
   tallylog consume payments --group settlement --exec ./settle.sh
   tallylog consume payments --group netting --exec ./net --emit netted --key-sep :`,
@@ -65,6 +65,9 @@ a line that is longer than the pipe holds needs Linux, and a pipe of the same us
 			// An unset shell variable must not pass every key's events for one's.
 			if flags.key == "" && cmd.Flags().Changed("key") {
 				return errors.New("--key is empty")
+			}
+			if flags.toHead && !cmd.Flags().Changed("archive") {
+				return errors.New("--to-head needs --archive")
 			}
 			if flags.header != "" && !strings.Contains(flags.header, "=") {
 				return errors.New("--header must be NAME=VALUE")
@@ -104,6 +107,9 @@ a line that is longer than the pipe holds needs Linux, and a pipe of the same us
 	// It makes the command end by itself (gain not measured). It is off, since a consumer should also get
 	// later events. Turn it on in scripts and batch jobs. See journal/decisions/settling.md.
 	f.BoolVar(&flags.untilEnd, "until-end", false, "exit at the lane ends that hold now")
+	// It reads all that an archive has (gain not measured). It is off, since an old copy would then pass for the whole
+	// topic. Turn it on if you check the time that it prints. See journal/bugs/archives/old-archive-ends-read.md.
+	f.BoolVar(&flags.toHead, "to-head", false, "read as far as the archive goes, and print that time")
 	f.Var(&flags.until, "until", "wait for this "+timeUsage+", and exit after the last event from before it")
 	f.IntSliceVar(&flags.lanes, "lanes", nil, "read only these `LANE`s")
 	f.StringVar(&flags.key, "key", "", "print only events with this `KEY`, and read only its lane")
@@ -113,6 +119,7 @@ a line that is longer than the pipe holds needs Linux, and a pipe of the same us
 	f.StringVar(&flags.keySep, "key-sep", "", "print each event's key and `SEP` before its value, and read emitted lines so too")
 	cmd.MarkFlagsMutuallyExclusive("group", "offset", "since")
 	cmd.MarkFlagsMutuallyExclusive("until", "until-end")
+	cmd.MarkFlagsMutuallyExclusive("until", "to-head")
 	for _, name := range []string{"lanes", "key", "header", "count", "archive"} {
 		cmd.MarkFlagsMutuallyExclusive("group", name)
 	}

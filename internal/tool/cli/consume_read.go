@@ -86,18 +86,6 @@ func (r *consumption) openUntil(ctx context.Context, name string) error {
 	return cmp.Or(err, r.endAt(cut))
 }
 
-func (r *consumption) readArchive(ctx context.Context, archive *tallylog.Archive, topic string) (err error) {
-	r.untilEnd = true
-	if r.ranges, err = archive.DescribeTopic(ctx, topic); err == nil && !r.until.IsZero() {
-		cut, uncut := archive.Cut(ctx, topic, r.until.Time)
-		err = cmp.Or(uncut, r.endAt(cut))
-	}
-	if err = cmp.Or(err, r.checkLanes(tallylog.TopicConfig{Name: topic, Lanes: uint32(len(r.ranges))})); err != nil {
-		return r.ended(ctx, err)
-	}
-	return cmp.Or(r.read(ctx, topic), r.out.flush())
-}
-
 func (r *consumption) endAt(cut tallylog.Cut) error {
 	for i := range r.ranges {
 		r.ranges[i].End = lane.At(cut.Ends, i)

@@ -24,6 +24,7 @@ type eventPlace struct {
 	offset             uint64
 	hasLane, hasOffset bool
 	since              timeFlag
+	ends               []uint64 // of the lanes, in an archive
 }
 
 func (a *app) proveEvent() *cobra.Command {
@@ -48,7 +49,7 @@ func (a *app) proveEvent() *cobra.Command {
 		}),
 	}
 	new(archiveFlags).instead(a, cmd, func(ctx context.Context, archive *tallylog.Archive, args []string) error {
-		if err := at.find(ctx, archive, args[0]); err != nil {
+		if err := at.findArchived(ctx, archive, args[0]); err != nil {
 			return err
 		}
 		return a.printProof(archive.Prove(ctx, args[0], at.lane, at.offset))
@@ -73,6 +74,21 @@ func (at *eventPlace) addFlags(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
+// findArchived is find up to an archive's head. However old that is, the proof of an event before it holds.
+func (at *eventPlace) findArchived(ctx context.Context, archive *tallylog.Archive, name string) error {
+	if at.key == "" {
+		return nil
+	}
+	head, err := archive.Head(ctx, name)
+	if err != nil {
+		return err
+	}
+	note("Searching up to the archive's head, of %s.", cellText(head.At))
+	noteUnindexed(head)
+	at.ends = head.Ends
+	return at.find(ctx, archive, name)
+}
+
 // find fills in the lane and offset of the one event that has the key. It never chooses among several.
 func (at *eventPlace) find(ctx context.Context, c eventSource, name string) error {
 	if at.key == "" {
@@ -89,9 +105,14 @@ func (at *eventPlace) find(ctx context.Context, c eventSource, name string) erro
 		at.lane = tallylog.LaneOfKey(span.Key, len(ranges))
 	}
 	for _, l := range ranges {
-		if at.hasOffset {
-			span.From[l.Lane], span.To[l.Lane] = at.offset, at.offset+1
+		to := uint64(math.MaxUint64)
+		if at.ends != nil {
+			to = lane.At(at.ends, l.Lane)
 		}
+		if at.hasOffset {
+			span.From[l.Lane], to = at.offset, min(to, at.offset+1)
+		}
+		span.To[l.Lane] = to
 	}
 	trimmed := !at.hasOffset && at.since.IsZero() && slices.ContainsFunc(ranges, func(l tallylog.LaneRange) bool { return l.Start > 0 })
 	if client, live := c.(*tallylog.Client); trimmed && live && operator.Archived(client, name) {

@@ -114,8 +114,8 @@ echo 101 | timeout 180 kcat -P -b bank-0-gateway-b.test:7400 -t payments -X enab
 paid=101
 all_are_in() { tallylog consume payments "$@" | sort -n | cmp - <(seq $paid); }
 await all_are_in --until-end
-await all_are_in --cluster bank-0/cluster.toml --archive "/proc/${running[bank-0-archiver-disk]}/root/archive/tallylog"
-SSL_CERT_FILE=tls.crt await all_are_in --cluster bank-0/cluster.toml --archive s3://bank-0/log --s3 s3.toml
+await all_are_in --cluster bank-0/cluster.toml --to-head --archive "/proc/${running[bank-0-archiver-disk]}/root/archive/tallylog"
+SSL_CERT_FILE=tls.crt await all_are_in --cluster bank-0/cluster.toml --to-head --archive s3://bank-0/log --s3 s3.toml
 await test -d buckets/bank-0/log/_backup
 [ "$(kubectl get service bank-0-relay-a -o 'jsonpath={.spec.externalTrafficPolicy}')" = Local ]
 
