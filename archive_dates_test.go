@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -118,7 +119,11 @@ func TestAnIdleOrUnlistedTopicsLastStepsGoAtTheirAge(t *testing.T) {
 			r.catchUp(c)
 			must(t, os.Remove(filepath.Join(r.dir, tallytest.Topic, "head")))
 			r.catchUp(c)
-			r.wantAsLive(c, 0, tallylog.Span{Since: time.Now().Add(-age)})
+			if recent := (tallylog.Span{Topic: tallytest.Topic, Since: time.Now().Add(-age)}); len(members) > 0 {
+				r.wantAsLive(c, 0, recent)
+			} else if err := firstError(r.open().Read(t.Context(), r.toHead(recent))); err == nil || !strings.Contains(err.Error(), "reaches only") {
+				t.Errorf("a read from after its unlisting gives %v", err)
+			}
 			if lanes, err := r.open().DescribeTopic(t.Context(), tallytest.Topic); err != nil || lanes[0].Start != 80 || lanes[0].End != 80 {
 				t.Errorf("its lanes are %v: %v", lanes, err)
 			}
