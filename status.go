@@ -86,12 +86,13 @@ const (
 	ProblemLied          ProblemKind = health.ProblemLied          // there is signed evidence against the broker
 	ProblemDown          ProblemKind = health.ProblemDown          // it did not answer within 2 s
 	ProblemUnready       ProblemKind = health.ProblemUnready       // it is starting, catching up or stopping
+	ProblemHung          ProblemKind = health.ProblemHung          // its disk has left a call unfinished for 10 s
 	ProblemUnheard       ProblemKind = health.ProblemUnheard       // it answers clients, but a quorum of brokers do not hear it
 	ProblemNoStore       ProblemKind = health.ProblemNoStore       // each of its stores is full, hung or not connected
 	ProblemBehind        ProblemKind = health.ProblemBehind        // its last executed block is over 5 s old
-	ProblemDisk          ProblemKind = health.ProblemDisk          // its disk is nearly full, or it or its stores will fill within a day
+	ProblemDisk          ProblemKind = health.ProblemDisk          // its disk is nearly full or too full for given-up events, or it or its stores will fill within a day
 	ProblemLink          ProblemKind = health.ProblemLink          // it does not hear some sound brokers, or lacks a link for their members' events
-	ProblemStore         ProblemKind = health.ProblemStore         // one of its stores is not connected, or is slow or full
+	ProblemStore         ProblemKind = health.ProblemStore         // one of its stores is not connected, or is slow, full, hung or not ready
 	ProblemRelay         ProblemKind = health.ProblemRelay         // a relay of its member is missing or unwell; only commands and metrics look for this
 	ProblemHistory       ProblemKind = health.ProblemHistory       // it has yet to fetch part of the kept history
 	ProblemCertificate   ProblemKind = health.ProblemCertificate   // its certificate, or a store's, ends within 30 days

@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs but is not ready"
           runbook: docs/monitoring.md#tallylognotready
+      - alert: TallylogDiskHung
+        expr: tallylog_own_problems{kind="hung"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not answer"
+          runbook: docs/monitoring.md#tallylogdiskhung
       - alert: TallylogStalled
         expr: timestamp(tallylog_executed_timestamp_seconds) - tallylog_executed_timestamp_seconds > 10 and tallylog_ready == 1
         for: 1m

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -28,6 +29,17 @@ type givenUp struct {
 	ordered map[batch.Ref]bool
 	// These are the serials of the eras for which the operator was told of the files, and of a want of room.
 	last, cramped uint64
+	paused        atomic.Bool // for want of room
+}
+
+const givenUpWaits = "the data folder has no room for the bundles that a recovery left out, so they wait where they are: export and remove any given-up-* files, or add space"
+
+// problems is safe from any goroutine.
+func (g *givenUp) problems() []*wire.Problem {
+	if !g.paused.Load() {
+		return nil
+	}
+	return wire.Problem_DISK.Listed(givenUpWaits)
 }
 
 // free takes the place of the stores' Discard, from any loop.
@@ -100,9 +112,9 @@ func (g *givenUp) write(bundle []byte) {
 	g.loop.Go(func() { err = g.store.KeepGivenUp(ref, bundle) }, func() {
 		switch serial := g.cfg.Trust.Cluster().Era().Serial; {
 		case errors.Is(err, datadir.ErrFull):
-			if g.cramped != serial {
+			if g.paused.Store(true); g.cramped != serial {
 				g.cramped = serial
-				g.cfg.Log.Warn("the data folder has no room for the bundles that a recovery left out, so they wait where they are: export and remove any given-up-* files, or add space")
+				g.cfg.Log.Warn(givenUpWaits)
 			}
 			g.loop.After(givenUpRetry, g.copyFirst)
 			return
@@ -124,6 +136,7 @@ func (g *givenUp) discardFirst() {
 }
 
 func (g *givenUp) next() {
+	g.paused.Store(false)
 	delete(g.queued, g.queue[0])
 	if g.queue = g.queue[1:]; len(g.queue) > 0 {
 		g.copyFirst()

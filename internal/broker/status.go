@@ -60,6 +60,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 	if status.Problem = b.unready(status, health, voting); status.Problem == "" {
 		status.State = wire.BrokerStatus_VOTING
 	}
+	status.Problems = slices.Concat(wire.Problem_HUNG.Listed(b.disks.Hung()), wire.Problem_UNREADY.Listed(status.Problem), b.givenUp.problems())
 	return status
 }
 

@@ -26,8 +26,7 @@ type Problem_Kind int32
 const (
 	Problem_UNREADY Problem_Kind = 0 // it is starting, stopping or cut off
 	Problem_HUNG    Problem_Kind = 1 // a call to its disk does not return
-	Problem_DISK    Problem_Kind = 2
-	Problem_CLOCK   Problem_Kind = 3
+	Problem_DISK    Problem_Kind = 2 // it does its job, but something else waits for room
 )
 
 // Enum value maps for Problem_Kind.
@@ -36,13 +35,11 @@ var (
 		0: "UNREADY",
 		1: "HUNG",
 		2: "DISK",
-		3: "CLOCK",
 	}
 	Problem_Kind_value = map[string]int32{
 		"UNREADY": 0,
 		"HUNG":    1,
 		"DISK":    2,
-		"CLOCK":   3,
 	}
 )
 
@@ -79,8 +76,6 @@ type Problem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Problem_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=tallylog.Problem_Kind" json:"kind,omitempty"`
 	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
-	Unready       bool                   `protobuf:"varint,3,opt,name=unready,proto3" json:"unready,omitempty"` // its probe fails
-	Fault         bool                   `protobuf:"varint,4,opt,name=fault,proto3" json:"fault,omitempty"`     // it takes no new events, so its member cannot count on it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,20 +122,6 @@ func (x *Problem) GetText() string {
 		return x.Text
 	}
 	return ""
-}
-
-func (x *Problem) GetUnready() bool {
-	if x != nil {
-		return x.Unready
-	}
-	return false
-}
-
-func (x *Problem) GetFault() bool {
-	if x != nil {
-		return x.Fault
-	}
-	return false
 }
 
 // Problems is all that a standalone relay says on the channel of that name.
@@ -192,17 +173,14 @@ var File_problem_proto protoreflect.FileDescriptor
 
 const file_problem_proto_rawDesc = "" +
 	"\n" +
-	"\rproblem.proto\x12\btallylog\"\xad\x01\n" +
+	"\rproblem.proto\x12\btallylog\"r\n" +
 	"\aProblem\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tallylog.Problem.KindR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\x12\x18\n" +
-	"\aunready\x18\x03 \x01(\bR\aunready\x12\x14\n" +
-	"\x05fault\x18\x04 \x01(\bR\x05fault\"2\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"'\n" +
 	"\x04Kind\x12\v\n" +
 	"\aUNREADY\x10\x00\x12\b\n" +
 	"\x04HUNG\x10\x01\x12\b\n" +
-	"\x04DISK\x10\x02\x12\t\n" +
-	"\x05CLOCK\x10\x03\"9\n" +
+	"\x04DISK\x10\x02\"9\n" +
 	"\bProblems\x12-\n" +
 	"\bproblems\x18\x01 \x03(\v2\x11.tallylog.ProblemR\bproblemsB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 

@@ -67,6 +67,13 @@ var Siblings = transport.Channel{
 	Down: transport.Limits{Head: 256, Body: 1, Queue: 4 << 10},
 }
 
+// Problems carries one wire.Problems down from a standalone relay, which then hangs up.
+var Problems = transport.Channel{
+	Name: "tallylog/problems/1", Callers: identity.Anyone, Server: identity.Relay,
+	Up:   transport.Limits{Queue: 1},
+	Down: transport.Limits{Head: 4 << 10, Queue: 8 << 10},
+}
+
 // Stream carries bundles to a broker, and results back.
 var Stream = transport.Channel{
 	Name:     "tallylog/stream/2",

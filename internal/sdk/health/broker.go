@@ -41,7 +41,7 @@ func newBroker(cluster *identity.Cluster, id int, a *wire.BrokerStatus, lied boo
 	b.Problem, b.Version = Printable(a.Problem), Printable(a.Version)
 	b.MustRejoin = a.MustRejoin && a.State == wire.BrokerStatus_RECOVERING
 	b.Awaited = b.Awaited[:min(len(b.Awaited), int(cluster.Seats()))]
-	b.Stores, b.Links = vetStores(b.Stores), nil
+	b.Stores, b.Links, b.Problems = vetStores(b.Stores), nil, VetProblems(b.Problems)
 	for _, peer := range cluster.Roster().Held() {
 		if i := slices.IndexFunc(a.Links, func(l *wire.BrokerLink) bool { return wire.Seat(l.Broker) == peer }); i >= 0 && int(peer) != id {
 			b.Links = append(b.Links, a.Links[i])

@@ -76,6 +76,15 @@ var troubles = []struct {
 	{"cut off", func(a answers) { a[1].Links, a[1].ExecutedTime = nil, 1 }, []string{"behind 1"}, 1},
 	{"full", func(a answers) { a[1].DiskLow = true }, []string{"disk 1"}, 1},
 	{"filling", func(a answers) { a[1].DiskFullIn = int64(time.Hour) }, []string{"disk 1"}, 0},
+	{"hung", func(a answers) { a[1].Problems = wire.Problem_HUNG.Listed("a sync") }, []string{"hung 1"}, 1},
+	{"hung in a start", func(a answers) {
+		a[1].State, a[1].Problems = wire.BrokerStatus_RECOVERING, append(wire.Problem_HUNG.Listed("a read"), wire.Problem_UNREADY.Listed("catching up")...)
+	}, []string{"hung 1"}, 1},
+	{"a paused copy", func(a answers) { a[1].Problems = wire.Problem_DISK.Listed("no room") }, []string{"disk 1"}, 0},
+	{"a problem of a later release", func(a answers) { a[1].Problems = wire.Problem_Kind(99).Listed("new") }, []string{"unready 1"}, 0},
+	{"its only store hung", func(a answers) {
+		a[1].Stores = []*wire.StoreCondition{{State: wire.StoreCondition_SERVING, Problems: wire.Problem_HUNG.Listed("a removal")}}
+	}, []string{"no_store 1", "store 1"}, 1},
 	{"a gap", func(a answers) { a[1].MissingBlocks = 9 }, []string{"history 1"}, 0},
 	{"a store down", func(a answers) { a.withStores(serving, away) }, []string{"store 1"}, 0},
 	{"a store full", func(a answers) { a.withStores(serving, full) }, []string{"store 1"}, 0},
@@ -111,6 +120,7 @@ func TestLiarsNeitherHideNorInventTroubleOfHonestBrokers(t *testing.T) {
 				Clock: number.Draw(t, "clock"), ClockAhead: number.Draw(t, "ahead"), ExecutedTime: number.Draw(t, "executed"),
 				CertificateExpires: number.Draw(t, "expires"), Links: rapid.SliceOf(link).Draw(t, "links"),
 				Unreached: rapid.SliceOf(rapid.Uint32()).Draw(t, "unreached"),
+				Problems:  wire.Problem_Kind(rapid.Int32Range(-1, 9).Draw(t, "kind")).Listed(rapid.String().Draw(t, "problem")),
 				HeldBy:    rapid.SliceOf(rapid.SampledFrom([]string{"settlement", "audit"})).Draw(t, "held by"),
 			}
 		}

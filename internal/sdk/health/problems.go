@@ -38,6 +38,7 @@ const (
 	ProblemLied          = "lied"
 	ProblemDown          = "down"
 	ProblemUnready       = "unready"
+	ProblemHung          = "hung"
 	ProblemUnheard       = "unheard"
 	ProblemNoStore       = "no_store"
 	ProblemBehind        = "behind"
@@ -124,6 +125,8 @@ func (s *Report) fault(b *Broker, now time.Time) (kind, text string) {
 		return ProblemLied, "it signed a lie: tallylog prove lie writes the evidence"
 	case b.down():
 		return ProblemDown, "it does not answer"
+	case hung(b.Problems) != nil:
+		return ProblemHung, hung(b.Problems).Text
 	case !b.votes():
 		return ProblemUnready, "it is not ready"
 	case now.UnixNano() > b.CertificateExpires:
@@ -150,6 +153,7 @@ func (s *Report) warn(b *Broker, now time.Time) {
 	if left := time.Duration(b.DiskFullIn); !b.DiskLow && left > 0 && left < fillWarning {
 		s.complain(ProblemDisk, b.Member, "its disk fills in %v at the recent rate", left)
 	}
+	s.warnOfOwn(b)
 	s.warnOfStores(b, now)
 	if b.MissingBlocks > 0 {
 		s.complain(ProblemHistory, b.Member, "%s", b.lacking())

@@ -21,6 +21,7 @@ func vetStores(stores []*wire.StoreCondition) []*wire.StoreCondition {
 			s.State = wire.StoreCondition_UNREACHABLE
 		}
 		s.Address, s.Problem, s.Version = Printable(s.Address), Printable(s.Problem), Printable(s.Version)
+		s.Problems = VetProblems(s.Problems)
 	}
 	return stores
 }
@@ -42,7 +43,7 @@ func inService(s *wire.StoreCondition) bool {
 }
 
 func takesEvents(s *wire.StoreCondition) bool {
-	return inService(s) && s.State != wire.StoreCondition_FULL && !s.Stalled
+	return inService(s) && s.State != wire.StoreCondition_FULL && !s.Stalled && hung(s.Problems) == nil
 }
 
 func (b Broker) storesTakeNothing() bool {
@@ -66,6 +67,11 @@ func (s *Report) warnOfStores(b *Broker, now time.Time) {
 			s.complain(ProblemStore, b.Member, "its store at %s is not connected: see that it runs and advertises that address", store.Address)
 		case store.State == wire.StoreCondition_SLOW, store.State == wire.StoreCondition_FULL:
 			s.complain(ProblemStore, b.Member, "its store at %s is %s", store.Address, StateOf(store))
+		}
+		for _, p := range store.Problems {
+			if inService(store) { // or else its broker has given the cause
+				s.complain(ProblemStore, b.Member, "its store at %s says: %s", store.Address, p.Text)
+			}
 		}
 	}
 }

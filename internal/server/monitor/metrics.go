@@ -18,6 +18,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/host/release"
 	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/sdk/health"
 )
 
 // collector describes nothing ahead, since its metrics come as the server starts.
@@ -53,8 +54,13 @@ func (s scrape) describe(name, help string) *prometheus.Desc {
 
 func seconds(nanoseconds int64) float64 { return time.Duration(nanoseconds).Seconds() }
 
-func (s scrape) process(ready bool) {
-	s.add("ready", measure.Flag(ready), "1 if /ready succeeds.")
+func (s scrape) process(c condition) {
+	s.add("ready", measure.Flag(c.readiness().Ready), "1 if /ready succeeds.")
+	for number := range wire.Problem_Kind_name {
+		kind := wire.Problem_Kind(number)
+		count := quorum.Count(c.problems, func(p *wire.Problem) bool { return p.Kind == kind })
+		s.of("kind", health.KindOf(kind)).add("own_problems", float64(count), "Problems that this server finds in itself.")
+	}
 	s.of("version", release.Version()).add("build_info", 1, "Always 1. Its label is the version of this server's build.")
 	s.add("newest_rules", float64(identity.NewestRules), "The latest version of the rules that this build has.")
 }

@@ -26,7 +26,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
-	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/host/web"
 	"github.com/tallyway/tallylog/internal/relay"
 )
@@ -51,7 +50,7 @@ type Monitor struct {
 // New returns a monitor of a server that is still starting.
 func New(id config.Identity) *Monitor {
 	m := &Monitor{id: id}
-	m.handler = newHandler(m.readiness, collector(m.collect))
+	m.handler = newHandler(m.condition, collector(m.collect))
 	return m
 }
 
@@ -77,20 +76,17 @@ type Gateway interface {
 
 // OfGateway returns a monitor that needs nothing handed to it.
 func OfGateway(g Gateway) *Monitor {
-	return &Monitor{handler: newHandler(func() readiness {
-		problem := g.Problem()
-		return readiness{Ready: problem == "", Problem: problem}
-	}, g.Metrics())}
+	return &Monitor{handler: newHandler(func() condition { return condition{problems: wire.Problem_UNREADY.Listed(g.Problem())} }, g.Metrics())}
 }
 
-func newHandler(ready func() readiness, own prometheus.Collector) http.Handler {
+func newHandler(look func() condition, own prometheus.Collector) http.Handler {
 	mux, registry := http.NewServeMux(), prometheus.NewRegistry()
-	common := collector(func(s scrape) { s.process(ready().Ready) })
+	common := collector(func(s scrape) { s.process(look()) })
 	registry.MustRegister(own, common, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
 	mux.HandleFunc("GET /alive", func(w http.ResponseWriter, _ *http.Request) { reply(w, true, map[string]bool{"alive": true}) })
 	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, _ *http.Request) {
-		r := ready()
+		r := look().readiness()
 		reply(w, r.Ready, r)
 	})
 	serveProfiles(mux)
@@ -108,50 +104,6 @@ func (m *Monitor) WatchBroker(b *broker.Broker) {
 
 // WatchRelay takes a standalone relay that has started.
 func (m *Monitor) WatchRelay(r *relay.Relay) { m.relay.Store(r) }
-
-type readiness struct {
-	Ready   bool   `json:"ready"`
-	Problem string `json:"problem,omitempty"`
-	*progress
-}
-
-// progress is how far a broker has recovered. It fills in missing blocks after it is ready.
-type progress struct {
-	Executed      uint64 `json:"executed"`
-	Target        uint64 `json:"target"`
-	MissingBlocks uint64 `json:"missing_blocks"`
-}
-
-func (m *Monitor) readiness() readiness {
-	r, own := m.serverReadiness(), m.id.Credential.Current().Peer
-	// A server that is still starting may know only a configuration from before its certificate.
-	if err := transport.Admit(m.cluster(), own, own.Roles, time.Now()); err != nil && (r.Ready || time.Now().After(m.id.Expires())) {
-		r.Ready, r.Problem = false, "others refuse its certificate: "+err.Error()
-	}
-	return r
-}
-
-func (m *Monitor) serverReadiness() readiness {
-	r, b, store := m.relay.Load(), m.broker.Load(), m.store.Load()
-	switch {
-	case store != nil:
-		problem := store.Problem()
-		if problem == "" && store.Alone() {
-			problem = "it reaches its voter, but too few other members"
-		}
-		return readiness{Ready: problem == "", Problem: problem}
-	case b != nil:
-		s := b.Status()
-		return readiness{s.State == wire.BrokerStatus_VOTING, s.Problem, &progress{s.Executed, s.Target, s.MissingBlocks}}
-	case r == nil:
-		return readiness{Problem: "starting"}
-	case r.Figures().Brokers < m.cluster().Quorum():
-		return readiness{Problem: "it reaches too few brokers"}
-	case !r.Ready():
-		return readiness{Problem: "waiting for the cluster to open its stream"}
-	}
-	return readiness{Ready: true}
-}
 
 func reply(w http.ResponseWriter, ok bool, body any) {
 	w.Header().Set("Content-Type", "application/json")

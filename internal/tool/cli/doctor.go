@@ -263,11 +263,14 @@ func checkRules(status tallylog.Status) checkup {
 func brief(d time.Duration) string { return fmt.Sprintf("%.1f ms", d.Seconds()*1000) }
 
 func checkRelay(ctx context.Context, client *tallylog.Client, relay tallylog.RelayInfo) checkup {
-	expires, err := operator.ReachRelay(ctx, client, relay)
+	found, err := operator.ReachRelay(ctx, client, relay)
 	c := checkup{Check: "relay", Subject: relay.Member, Found: relay.Address + " answers"}
 	if err != nil {
 		c.Found = err.Error()
-	} else if when := health.Expiring(expires, time.Now()); when != "" {
+	} else if len(found.Problems) > 0 {
+		c.Found += ", but says: " + found.Problems[0].Text
+		return c.passes(false, "see the relay's log, and that it can dial every broker and store")
+	} else if when := health.Expiring(found.Expires, time.Now()); when != "" {
 		c.Found += ", but its certificate " + when
 		return c.passes(false, "run tallylog cert renew")
 	}

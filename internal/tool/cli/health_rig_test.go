@@ -27,14 +27,14 @@ import (
 )
 
 // Servers are numbered by their ports. The four brokers come first.
-const storeOf2, storeOf3 = 4, 5
+const storeOf2, storeOf3, relayOf0 = 4, 5, 6
 
-// watched is a cluster of real servers with their metrics on, whose disks can fill and whose dials can be cut.
+// watched is a cluster of real servers with their metrics on, whose disks can fill or hang and whose dials can be cut.
 type watched struct {
 	t       *testing.T
 	dir     devnet.Dir
 	port    int
-	servers [6]faultyMachine
+	servers [7]faultyMachine
 	client  *tallylog.Client
 }
 
@@ -42,6 +42,8 @@ type faultyMachine struct {
 	transport.SystemSockets
 	stop func()
 	full atomic.Bool
+	// hang is set while syncs wait, and closing it ends that.
+	hang atomic.Pointer[chan struct{}]
 
 	mu     sync.Mutex
 	cut    map[string]bool
@@ -61,12 +63,43 @@ func (m *faultyMachine) DialContext(ctx context.Context, network, address string
 	return conn, err
 }
 
-type fillableDisk struct {
-	disk.FS
-	full *atomic.Bool
+// hangSyncs lasts until release is called, or the test ends.
+func (w *watched) hangSyncs(server int) (release func()) {
+	hang := make(chan struct{})
+	w.servers[server].hang.Store(&hang)
+	release = sync.OnceFunc(func() { close(hang) })
+	w.t.Cleanup(release)
+	return release
 }
 
-func (d fillableDisk) Space() (free, total int64, err error) {
+type faultyDisk struct {
+	disk.FS
+	*faultyMachine
+}
+
+type faultyFile struct {
+	disk.File
+	*faultyMachine
+}
+
+func (d faultyDisk) Create(name string, mode disk.Mode) (disk.File, error) {
+	file, err := d.FS.Create(name, mode)
+	return faultyFile{file, d.faultyMachine}, err
+}
+
+func (d faultyDisk) Open(name string, mode disk.Mode) (disk.File, error) {
+	file, err := d.FS.Open(name, mode)
+	return faultyFile{file, d.faultyMachine}, err
+}
+
+func (f faultyFile) Sync() error {
+	if hang := f.hang.Load(); hang != nil {
+		<-*hang
+	}
+	return f.File.Sync()
+}
+
+func (d faultyDisk) Space() (free, total int64, err error) {
 	if d.full.Load() {
 		return 0, 1 << 40, nil
 	}
@@ -82,23 +115,23 @@ func startWatched(t *testing.T) *watched {
 	terms.Topics = append(terms.Topics, terms.Topics[0])
 	terms.Topics[1].Name = unread
 	w.must(w.dir.Lay(devnet.Spec{
-		Terms: terms, Brokers: devnet.Loopback(w.port, 4), Metrics: true,
+		Terms: terms, Brokers: devnet.Loopback(w.port, 4), Relays: devnet.Loopback(w.port+relayOf0, 1), Metrics: true,
 		Stores: [][]devnet.Server{2: devnet.Loopback(w.port+storeOf2, 1), 3: devnet.Loopback(w.port+storeOf3, 1)},
 	}))
 	for id := range w.servers {
 		m := &w.servers[id]
 		m.cut, m.dialed = map[string]bool{}, map[string][]net.Conn{}
 		on, quiet := server.Machine{Sockets: m, Unsynced: true}, slog.New(slog.DiscardHandler)
-		fillable := func(h *server.Host) { h.Disk = fillableDisk{h.Disk, &m.full} }
+		faulty := func(h *server.Host) { h.Disk = faultyDisk{h.Disk, m} }
 		if id < storeOf2 {
 			cfg, err := config.LoadBroker(w.dir.Broker(id))
 			w.must(err)
 			w.must(server.CreateData(cfg))
-			m.stop = w.run(func(ctx context.Context) error { return on.RunBroker(ctx, cfg, quiet, fillable) })
-		} else {
+			m.stop = w.run(func(ctx context.Context) error { return on.RunBroker(ctx, cfg, quiet, faulty) })
+		} else if id < relayOf0 {
 			cfg, err := config.LoadStore(w.ownCertificate(w.dir.Store(id-2, 0)))
 			w.must(err)
-			m.stop = w.run(func(ctx context.Context) error { return on.RunStore(ctx, cfg, quiet, fillable) })
+			m.stop = w.run(func(ctx context.Context) error { return on.RunStore(ctx, cfg, quiet, faulty) })
 		}
 	}
 	var err error
@@ -106,6 +139,14 @@ func startWatched(t *testing.T) *watched {
 	w.must(err)
 	t.Cleanup(func() { _ = w.client.Close() })
 	return w
+}
+
+func (w *watched) startRelay() {
+	cfg, err := config.LoadRelay(w.dir.Relay(0))
+	w.must(err)
+	w.run(func(ctx context.Context) error {
+		return server.Machine{Sockets: &w.servers[relayOf0]}.RunRelay(ctx, cfg, slog.New(slog.DiscardHandler))
+	})
 }
 
 func (w *watched) must(err error) {

@@ -20,6 +20,7 @@ import (
 	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/console"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 // trouble is a bad state, and what every account of the cluster's health must then say.
@@ -42,6 +43,10 @@ var troubles = map[string]trouble{
 	"a full broker": {cause: func(w *watched) { w.servers[3].full.Store(true) }, kinds: "disk", alerts: noSpare},
 	"a dead store":  {cause: func(w *watched) { w.servers[storeOf3].stop() }, kinds: "no_store store", alerts: noSpare},
 	"a full store":  {cause: func(w *watched) { w.servers[storeOf3].full.Store(true) }, kinds: "no_store store", alerts: noSpare},
+	"a store whose syncs hang": {
+		cause: func(w *watched) { w.hangSyncs(storeOf3); w.must(w.append(unread)) },
+		kinds: "no_store store", alerts: noSpare, unready: "its disk has left a sync unfinished",
+	},
 	"two dead stores": {
 		cause: func(w *watched) { w.servers[storeOf2].stop(); w.servers[storeOf3].stop() },
 		kinds: "no_store quorum store", spare: -1, alerts: append(noSpare, "NoQuorum", "RelaySlow"),
@@ -52,7 +57,7 @@ var troubles = map[string]trouble{
 	},
 	"a store that can dial only its broker": {
 		cause: func(w *watched) { w.cut([]int{storeOf3}, []int{0, 1, 2, storeOf2}) },
-		kinds: "link", alerts: noSpare, unready: "too few other members",
+		kinds: "link store", alerts: noSpare, unready: "too few other members",
 	},
 	"two stores that cannot dial each other": {
 		cause: func(w *watched) { w.cut([]int{storeOf2, storeOf3}, []int{storeOf2, storeOf3}) },
@@ -122,6 +127,36 @@ func TestABrokerWhoseCertificateHasExpiredIsNeitherReadyNorCounted(t *testing.T)
 	w.renew(1, 1, filepath.Join(w.dir.Member(1), "broker.crt"), 4*time.Second)
 	w.eventually("its probe", "others refuse its certificate", func() string { return w.get(1, "/ready") })
 	w.eventually("the metrics", "(0 spare", w.byMetrics)
+}
+
+func TestABrokerWhoseSyncsHangIsNeitherReadyNorCounted(t *testing.T) {
+	t.Parallel()
+	w := startWatched(t)
+	w.eventually("status", trouble{spare: 1}.summary(), w.byStatus)
+	release, hung := w.hangSyncs(0), trouble{kinds: "hung", alerts: append(noSpare, "DiskHung", "NotReady")}
+	w.eventually("its probe", `"ready":false,"problem":"its disk has left a sync unfinished`, func() string { return w.get(0, "/ready") })
+	w.eventually("status", hung.summary(), w.byStatus)
+	w.eventually("the console", hung.summary(), w.byConsole())
+	w.expectAlerts(hung)
+	release()
+	w.eventually("its probe", `"ready":true`, func() string { return w.get(0, "/ready") })
+	w.eventually("status", trouble{spare: 1}.summary(), w.byStatus)
+}
+
+func TestARelayThatIsCutOffFromTheBrokersIsAProblem(t *testing.T) {
+	t.Parallel()
+	w := startWatched(t)
+	w.startRelay()
+	w.eventually("its probe", `"ready":true`, func() string { return w.get(relayOf0, "/ready") })
+	cluster, err := w.client.DescribeCluster(w.t.Context())
+	w.must(err)
+	if problems := operator.RelayProblems(w.t.Context(), w.client, cluster); len(problems) > 0 {
+		t.Errorf("a sound relay has the problems %v", problems)
+	}
+	w.cut([]int{relayOf0}, []int{0, 1, 2, 3, storeOf2, storeOf3})
+	const cause = "says: it reaches too few brokers"
+	w.eventually("status", cause, func() string { return fmt.Sprint(relayProblems(w.t.Context(), w.client)) })
+	w.eventually("the doctor", cause, func() string { return fmt.Sprint(examineRelays(w.t.Context(), w.client)) })
 }
 
 // The members with stores run no standalone relay, which status lists as a problem.

@@ -7,13 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
-	"github.com/tallyway/tallylog/internal/protocol/channel"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/sdk/health"
@@ -38,57 +36,7 @@ func PeekTopic(ctx context.Context, client *tallylog.Client, name string, needEn
 	return lanes, err
 }
 
-// ReachRelay dials a relay as a producer would, and hangs up. If a relay of that member answers
-// at that address, it returns when its certificate expires. It needs no role.
-func ReachRelay(ctx context.Context, client *tallylog.Client, relay tallylog.RelayInfo) (time.Time, error) {
-	c := blocking.Of(client)
-	member, err := blocking.MemberNamed(c.Cluster(), relay.Member)
-	if err != nil {
-		return time.Time{}, err
-	}
-	return reach(ctx, c, channel.Produce, transport.Target{Member: member, Address: relay.Address})
-}
-
-// LackingRelays names the members that have stores and no standalone relay.
-func LackingRelays(cluster *tallylog.ClusterInfo) (names []string) {
-	for _, m := range cluster.Members {
-		if len(m.Stores) > 0 && m.Standing == "voter" && !slices.ContainsFunc(cluster.Relays, func(r tallylog.RelayInfo) bool { return r.Member == m.Name && !r.Embedded }) {
-			names = append(names, m.Name)
-		}
-	}
-	return names
-}
-
-// MissingRelays words LackingRelays. The cluster soon forgets a relay that does not answer.
-func MissingRelays(cluster *tallylog.ClusterInfo) (problems []tallylog.Problem) {
-	for _, member := range LackingRelays(cluster) {
-		problems = append(problems, tallylog.Problem{Kind: tallylog.ProblemRelay, Member: member, Text: "it has stores, and no standalone relay is running"})
-	}
-	return problems
-}
-
-// RelayProblems names the standalone relays that do not answer, or whose certificates end soon.
-func RelayProblems(ctx context.Context, client *tallylog.Client, cluster *tallylog.ClusterInfo) []tallylog.Problem {
-	problems := make([]tallylog.Problem, len(cluster.Relays))
-	var dials sync.WaitGroup
-	for i, relay := range cluster.Relays {
-		dials.Go(func() {
-			if relay.Embedded {
-				return
-			}
-			expires, err := ReachRelay(ctx, client, relay)
-			if err != nil {
-				problems[i] = tallylog.Problem{Kind: tallylog.ProblemRelay, Member: relay.Member, Text: "its relay at " + relay.Address + " does not answer"}
-			} else if when := health.Expiring(expires, time.Now()); when != "" {
-				problems[i] = tallylog.Problem{Kind: tallylog.ProblemRelay, Member: relay.Member, Text: "the certificate of its relay at " + relay.Address + " " + when + ": run tallylog cert renew"}
-			}
-		})
-	}
-	dials.Wait()
-	return slices.DeleteFunc(problems, func(p tallylog.Problem) bool { return p.Kind == "" })
-}
-
-// ReachStore is like ReachRelay, and dials one of a member's stores as a consumer would.
+// ReachStore dials one of a member's stores as a consumer would, and hangs up.
 // It fails with ErrNotFound, and dials nothing, if the cluster does not list the address.
 func ReachStore(ctx context.Context, client *tallylog.Client, member, address string) error {
 	c := blocking.Of(client)
