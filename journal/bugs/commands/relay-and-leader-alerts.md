@@ -10,6 +10,6 @@
 
 **Cost.** A member that runs stores without a relay on purpose now sets off `TallylogProblem`.
 
-**Two leads that were not followed.** `/ready` stayed 200 on a frozen disk, and `status` showed nothing for 20 s of a relay that was cut off from all brokers.
+The same tester found [two troubles that no account of health showed](ready-with-hung-disk.md).
 
 **Found by** an independent tester of the operator's tools (a model), on real processes.

@@ -1,0 +1,21 @@
+# A hung disk passed `/ready`, and `status` missed a relay and a paused copy
+
+**How it showed.** A broker answered `/ready` with 200 through 43 s of hung syncs, since it still executed the others' blocks. `status` showed nothing of a relay that reached no broker, or of a broker that had no room to copy given-up events.
+
+**Cause.** Each account of health had its own sources. Nothing timed a disk's calls, only a relay's probe knew of its links, and only a broker's log knew of the copy.
+
+**Fix.** Each broker, store and relay has one list of its problems. Its probe and its metrics read that. A broker sends the list in its status, a store sends it through its broker, and a standalone relay gives it to any caller on a channel of its own. The list has three kinds, none of which is the cluster's, so a liar can use it only against itself. A disk is hung once any call to it has lasted 10 s.
+
+| Option | Why not |
+|---|---|
+| Go by the typical time of a sync | It changes only when a sync returns |
+| Time only the vote log | Bundles, checkpoints and the state folder can hang alone, and a store has no votes |
+| Have a hung broker say that it is recovering | It is not, and a recovery's commands go by that state |
+| Have brokers say which relays they do not hear | It takes a quorum's word to be safe from liars, which misses a relay that reaches three or four of seven |
+| Put a relay's list in its first frame to a producer | The console and many operators have no producer's role |
+
+**A regression that was avoided.** `TallylogStalled` fires only for a ready broker, so a hung disk would have gone from a critical alert to a warning after ten minutes. `TallylogDiskHung` is critical after one.
+
+**Tests.** `TestABrokerWhoseSyncsHangIsNeitherReadyNorCounted`, `TestARelayThatIsCutOffFromTheBrokersIsAProblem`, `TestABrokerSaysWhileItHasNoRoomToCopyWhatWasGivenUp`, and a case of `TestEveryAccountOfHealthIsTheSameAndTrue`. That test's store which can dial only its broker now shows its own word too. On real processes, the probe failed at the first look after 10 s.
+
+**Cost.** Each call to a disk takes a lock twice, which was not measured. `status` dials each relay twice. It still knows only of relays whose streams are open, so one that stays cut off is left to its own probe and alert.
