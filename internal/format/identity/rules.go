@@ -79,6 +79,7 @@ var sixthRulesFields = map[protoreflect.FullName]bool{
 // seventhRulesFields are those that requests gained with the seventh rules.
 var seventhRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.RenewProducer.awaited_topics": true,
+	"tallylog.Silence.debts":                true,
 }
 
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.

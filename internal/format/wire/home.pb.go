@@ -28,6 +28,7 @@ type HomeWant struct {
 	Topic         uint32                 `protobuf:"varint,2,opt,name=topic,proto3" json:"topic,omitempty"`
 	Lanes         []uint32               `protobuf:"varint,3,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
 	FarBehind     []uint32               `protobuf:"varint,4,rep,packed,name=far_behind,json=farBehind,proto3" json:"far_behind,omitempty"` // those of them that need no rows, in order
+	Debts         *Debts                 `protobuf:"bytes,8,opt,name=debts,proto3" json:"debts,omitempty"`                                  // from version 7 of the rules, with no worker: all that the home owes now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +87,13 @@ func (x *HomeWant) GetLanes() []uint32 {
 func (x *HomeWant) GetFarBehind() []uint32 {
 	if x != nil {
 		return x.FarBehind
+	}
+	return nil
+}
+
+func (x *HomeWant) GetDebts() *Debts {
+	if x != nil {
+		return x.Debts
 	}
 	return nil
 }
@@ -1057,13 +1065,14 @@ var File_home_proto protoreflect.FileDescriptor
 const file_home_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"home.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\"m\n" +
+	"home.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\"\x94\x01\n" +
 	"\bHomeWant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x14\n" +
 	"\x05lanes\x18\x03 \x03(\rR\x05lanes\x12\x1d\n" +
 	"\n" +
-	"far_behind\x18\x04 \x03(\rR\tfarBehind\"\xdd\x01\n" +
+	"far_behind\x18\x04 \x03(\rR\tfarBehind\x12%\n" +
+	"\x05debts\x18\b \x01(\v2\x0f.tallylog.DebtsR\x05debts\"\xdd\x01\n" +
 	"\tHomeBlock\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12%\n" +
 	"\x04runs\x18\x02 \x03(\v2\x11.tallylog.HomeRunR\x04runs\x12'\n" +
@@ -1175,29 +1184,31 @@ var file_home_proto_goTypes = []any{
 	(*RowsAnswer)(nil),    // 11: tallylog.RowsAnswer
 	(*EventRows)(nil),     // 12: tallylog.EventRows
 	(*RowBundle)(nil),     // 13: tallylog.RowBundle
-	(*Recovery)(nil),      // 14: tallylog.Recovery
-	(*Assignment)(nil),    // 15: tallylog.Assignment
-	(Copies)(0),           // 16: tallylog.Copies
+	(*Debts)(nil),         // 14: tallylog.Debts
+	(*Recovery)(nil),      // 15: tallylog.Recovery
+	(*Assignment)(nil),    // 16: tallylog.Assignment
+	(Copies)(0),           // 17: tallylog.Copies
 }
 var file_home_proto_depIdxs = []int32{
-	3,  // 0: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
-	12, // 1: tallylog.HomeBlock.rows:type_name -> tallylog.EventRows
-	2,  // 2: tallylog.HomeBlock.gathered:type_name -> tallylog.LaneList
-	5,  // 3: tallylog.HomeChanges.topics:type_name -> tallylog.TopicChanges
-	6,  // 4: tallylog.HomeChanges.workers:type_name -> tallylog.WorkerChanges
-	14, // 5: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
-	7,  // 6: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
-	15, // 7: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
-	16, // 8: tallylog.LiveWorker.copies:type_name -> tallylog.Copies
-	9,  // 9: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
-	11, // 10: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
-	12, // 11: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
-	13, // 12: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 0: tallylog.HomeWant.debts:type_name -> tallylog.Debts
+	3,  // 1: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
+	12, // 2: tallylog.HomeBlock.rows:type_name -> tallylog.EventRows
+	2,  // 3: tallylog.HomeBlock.gathered:type_name -> tallylog.LaneList
+	5,  // 4: tallylog.HomeChanges.topics:type_name -> tallylog.TopicChanges
+	6,  // 5: tallylog.HomeChanges.workers:type_name -> tallylog.WorkerChanges
+	15, // 6: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
+	7,  // 7: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
+	16, // 8: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
+	17, // 9: tallylog.LiveWorker.copies:type_name -> tallylog.Copies
+	9,  // 10: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
+	11, // 11: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
+	12, // 12: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
+	13, // 13: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_home_proto_init() }
