@@ -29,7 +29,7 @@ func TestOnlyALeaveThatNeverHadAQuorumEndsLanesWithoutLosingThem(t *testing.T) {
 		"the quorum was back":       {check.Left, 16, 26, tallylog.CauseEnded, 1},
 		"it was to stay":            {check.Staying, 12, 22, tallylog.CauseEnded, 1},
 	} {
-		p := &process{Config: Config{Scenario: s, Clock: clock.New(time.Now().Add(-c.now * time.Second))}, record: &record.Load{}}
+		p := &process{Config: Config{Scenario: s, Clock: clock.New(time.Now().Add(-c.now * time.Second))}, record: &record.Load{Losses: map[record.Loss]uint64{}}}
 		w := p.newWorker(scenario.Worker{Stay: check.Stay{To: c.leavesAt * time.Second, Ending: c.ending}, Group: &s.Groups[0]})
 		tenure := &check.Tenure{}
 		w.holds[0] = &hold{tenure: tenure}

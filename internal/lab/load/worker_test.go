@@ -6,12 +6,13 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/clock"
 	"github.com/tallyway/tallylog/internal/lab/record"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
 )
 
 func TestALossCountsThoughItsTenuresFirstCallIsNotedLater(t *testing.T) {
-	p := &process{record: &record.Load{History: check.New(Block), Groups: map[string]*record.Deliveries{"": {}}}}
+	p := &process{Config: Config{Clock: clock.New(time.Now())}, record: &record.Load{History: check.New(Block), Groups: map[string]*record.Deliveries{"": {}}, Losses: map[record.Loss]uint64{}}}
 	w := p.newWorker(scenario.Worker{Group: &scenario.Group{}})
 	var loss tallylog.Loss
 	loss.Lane, loss.Epoch, loss.Cause = 3, 1, tallylog.CauseSilence

@@ -25,6 +25,8 @@ type Load struct {
 	// LanesLost counts lanes that healthy workers lost without a handoff, and LanesExpired
 	// those of them that went with a session that was called silent.
 	LanesLost, LanesExpired uint64
+	// Losses divides LanesLost by time and cause.
+	Losses map[Loss]uint64
 	// Floods counts the abusive acts of each kind.
 	Floods map[string]uint64
 	Errors []string
@@ -34,12 +36,20 @@ type Load struct {
 	Role string
 }
 
+// Loss is when and why a worker lost a lane.
+type Loss struct {
+	Second int
+	Cause  string
+}
+
 // Sent is the producers' side.
 type Sent struct {
 	// DueBySecond counts all events, sent or not, and DueByMember those after the warm-up.
 	DueBySecond, DueByMember []uint64
 	// AckLatency runs from an event's due time, after the warm-up.
 	AckLatency Histogram
+	// AckBySecond is the same for all events, by due time.
+	AckBySecond []Histogram
 	// AcksLeftOut counts what AckLatency lacks because its producer's site had fallen silent.
 	AcksLeftOut uint64
 	// Payload is the bytes of the keys and values that were acknowledged between the warm-up and the end of the load.

@@ -47,6 +47,9 @@ type Group struct {
 	// Steady leaves out the outages with their recoveries, and the events that waited for a rogue.
 	Steady  Millis   `json:"steady_p99_ms"`
 	Outages []Outage `json:"outages,omitempty"`
+	// Usual is the p99 of the median second, among those in which that was under a second.
+	Usual  Millis  `json:"usual_p99_ms"`
+	Upsets []Upset `json:"upsets,omitempty"`
 
 	P99ByMember  []Millis `json:"p99_by_member_ms"`
 	P99BySecond  []Millis `json:"p99_by_second_ms"`
@@ -84,6 +87,7 @@ func (b *builder) addLoads() {
 		fold(&b.sent.DueByMember, l.Sent.DueByMember, add)
 		fold(&b.sent.WaitBySecond, l.Sent.WaitBySecond, func(a, b time.Duration) time.Duration { return max(a, b) })
 		fold(&b.sent.AckedByMilli, l.Sent.AckedByMilli, func(a, b bool) bool { return a || b })
+		fold(&b.sent.AckBySecond, l.Sent.AckBySecond, merged)
 		b.sent.AckLatency.Merge(l.Sent.AckLatency)
 		b.sent.AcksLeftOut, b.sent.Payload = b.sent.AcksLeftOut+l.Sent.AcksLeftOut, b.sent.Payload+l.Sent.Payload
 		b.states = append(b.states, l.States...)
@@ -104,6 +108,7 @@ func (b *builder) addLoads() {
 func (b *builder) addAcks() {
 	latency := b.sent.AckLatency.Expecting(sum(b.sent.DueByMember) - b.sent.AcksLeftOut)
 	b.AckP50, b.AckP99 = Millis(latency.Quantile(0.5)), Millis(latency.Quantile(0.99))
+	b.AckP99BySecond = p99s(b.sent.AckBySecond, b.sent.DueBySecond)
 	b.AckGap, b.ProducerWait = b.waits(b.scenario.WarmUp.Duration, b.scenario.End())
 	if b.Acknowledged == 0 || b.Acknowledged < b.Due && !b.scenario.Overload {
 		b.problem("only %d of %d events were acknowledged in time", b.Acknowledged, b.Due)
@@ -179,7 +184,9 @@ func (b *builder) group(spec scenario.Group) Group {
 	g.Rate = round(float64(handled-min(handled, g.Redelivered)) / b.measured().Seconds())
 	b.addLanes(&g, d.ByLane, verdict)
 	b.addMoves(&g, verdict.Moves)
-	b.addOutages(&g, b.honestSeconds(spec.Name, d))
+	honest := b.honestSeconds(spec.Name, d)
+	b.addUpsets(&g, spec, p99OfEach(honest))
+	b.addOutages(&g, honest)
 	b.addLag(&g, spec.Late.Duration)
 	return g
 }

@@ -15,9 +15,11 @@ import (
 const (
 	// leastOutage is the shortest time without acknowledgements that counts as an outage.
 	leastOutage = time.Second
-	// Latency is usual again once the p99 of calmSeconds in a row is within usualFactor of the median second's.
+	// Latency is usual again once the p99 of calmSeconds in a row is within usualFactor of the usual one.
 	calmSeconds = 3
 	usualFactor = 2
+	// A second whose p99 reaches neverUsual is late, however many others are.
+	neverUsual = time.Second
 )
 
 // Outage is a time in which no producer got an acknowledgement.
@@ -59,11 +61,15 @@ func (b *builder) honestSeconds(group string, d record.Deliveries) []record.Hist
 	return seconds[:len(b.sent.DueBySecond)]
 }
 
-func (b *builder) addOutages(g *Group, seconds []record.Histogram) {
-	var p99s []time.Duration
+func p99OfEach(seconds []record.Histogram) (p99s []time.Duration) {
 	for _, h := range seconds {
 		p99s = append(p99s, h.Quantile(0.99))
 	}
+	return p99s
+}
+
+func (b *builder) addOutages(g *Group, seconds []record.Histogram) {
+	p99s := p99OfEach(seconds)
 	g.Outages = b.silences()
 	for i := range g.Outages {
 		o := &g.Outages[i]
@@ -85,14 +91,21 @@ func (b *builder) addOutages(g *Group, seconds []record.Histogram) {
 	g.Steady = Millis(steady.Quantile(0.99))
 }
 
-// firstCalm returns the first second, from a given one, at which latency is usual. It is past the last if there is none.
-func firstCalm(p99s []time.Duration, from int) int {
-	if len(p99s) == 0 {
+// usualP99 is the median of the seconds that had events and were not late, or zero. The median of
+// all seconds would make a backlog look usual once it had lasted for half of the run.
+func usualP99(p99s []time.Duration) time.Duration {
+	timely := slices.DeleteFunc(slices.Clone(p99s), func(p99 time.Duration) bool { return p99 == 0 || p99 >= neverUsual })
+	if slices.Sort(timely); len(timely) == 0 {
 		return 0
 	}
-	usual := slices.Sorted(slices.Values(p99s))[len(p99s)/2]
+	return timely[len(timely)/2]
+}
+
+// firstCalm returns the first second, from a given one, at which latency is usual. It is past the last if there is none.
+func firstCalm(p99s []time.Duration, from int) int {
+	usual := usualP99(p99s)
 	for second := from; second < len(p99s); second++ {
-		if worst := slices.Max(p99s[second:min(second+calmSeconds, len(p99s))]); worst != record.Never && worst/usualFactor <= usual {
+		if slices.Max(p99s[second:min(second+calmSeconds, len(p99s))]) <= usualFactor*usual {
 			return second
 		}
 	}
@@ -109,6 +122,14 @@ func (b *builder) silences() (found []Outage) {
 		at += wait
 	}
 	return found
+}
+
+// planned reports whether the timetable took the quorum away during an outage.
+func (b *builder) planned(o Outage) bool {
+	return slices.ContainsFunc(b.scenario.Faults, func(f scenario.Fault) bool {
+		at := max(f.At.Duration, time.Duration(o.At))
+		return at < time.Duration(o.At+o.Length) && b.scenario.LacksQuorum(at, at+time.Millisecond)
+	})
 }
 
 // quorumReturn finds when enough brokers ran, and could reach the timekeeper, to end an outage. Those that
