@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -100,16 +101,27 @@ func (r *rogue) handle(ctx context.Context, b tallylog.Batch) error {
 // harm is the lanes that a rogue holds, or has held since they were last on time.
 type harm map[int]bool
 
-// follow takes a group's next description, and returns how many of those lanes are late.
+// follow takes a group's next description, and returns how many of those lanes are a second later than nearly all
+// the others. An outage makes every lane late, whoever has it.
 func (h harm) follow(before []tallylog.GroupLane, info *tallylog.GroupInfo) (late int) {
 	rogues := map[uint64]bool{}
 	for _, w := range info.Workers {
 		rogues[w.ID] = strings.HasPrefix(w.Name, roguePrefix)
 	}
+	others := []time.Duration{0}
 	for i, l := range info.Lanes {
 		unseenOwner := i < len(before) && l.Epoch > before[i].Epoch+1
-		h[i] = rogues[l.Owner] || unseenOwner || h[i] && l.Lag >= lateAfter
-		if h[i] && l.Lag >= lateAfter {
+		if h[i] = rogues[l.Owner] || unseenOwner || h[i] && l.Lag >= lateAfter; !h[i] {
+			others = append(others, l.Lag)
+		}
+	}
+	slices.Sort(others)
+	shared := others[len(others)*95/100]
+	if shared < lateAfter {
+		shared = 0
+	}
+	for i, l := range info.Lanes {
+		if h[i] && l.Lag >= shared+lateAfter {
 			late++
 		}
 	}

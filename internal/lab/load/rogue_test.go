@@ -1,6 +1,7 @@
 package load
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,5 +30,25 @@ func TestALaneCountsAsHarmedFromARoguesGrantUntilItIsOnTime(t *testing.T) {
 			t.Errorf("step %d: %d lanes are harmed", i, got)
 		}
 		before = info.Lanes
+	}
+}
+
+func TestARogueIsBlamedOnlyForMoreThanTheLatenessThatAllLanesShare(t *testing.T) {
+	const honest, rogue, outage = 1, 2, 5 * time.Second
+	for name, c := range map[string]struct {
+		others, stuck, rogues time.Duration
+		want                  int
+	}{
+		"all are as late as the outage was long": {outage, outage, outage, 0},
+		"it had the lane late before":            {outage, outage, outage + time.Second, 1},
+		"the others have caught up":              {time.Second / 2, 0, time.Second, 1},
+		"all but one of them have":               {0, outage, outage, 1},
+	} {
+		info := &tallylog.GroupInfo{Workers: []tallylog.GroupWorker{{ID: rogue, Name: roguePrefix + "1.1"}}}
+		info.Lanes = append(slices.Repeat([]tallylog.GroupLane{{Owner: honest, Lag: c.others}}, 30),
+			tallylog.GroupLane{Owner: honest, Lag: c.stuck}, tallylog.GroupLane{Owner: rogue, Lag: c.rogues})
+		if got := (harm{}).follow(nil, info); got != c.want {
+			t.Errorf("%s: %d lanes are harmed", name, got)
+		}
 	}
 }

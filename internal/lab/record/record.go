@@ -107,7 +107,8 @@ type Lag struct {
 	Group  string
 	Events uint64
 	// LateLanes counts the lanes with an event that had waited a second or more, and
-	// HarmedLanes those of them that a rogue has held since they were last on time.
+	// HarmedLanes those of them that a rogue has held since they were last on time. While
+	// other lanes are late too, those count only if they are a second later still.
 	LateLanes, HarmedLanes int
 }
 

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -107,6 +108,7 @@ func TestOutsideFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
 }
 
 func TestLanesThatAreLateOver15sAfterRoguesStartFailTheRun(t *testing.T) {
+	const freeze = `faults=[{at="6s", for="3s", do="freeze", targets=["broker-0", "broker-2"%s]}]`
 	for name, c := range map[string]struct {
 		setting   string
 		harmed    int
@@ -120,6 +122,9 @@ func TestLanesThatAreLateOver15sAfterRoguesStartFailTheRun(t *testing.T) {
 		"the same long after one":            {"outside_faults=true", 0, 5 * time.Second, false},
 		"after one that nobody asked for":    {"seed=1", 0, 9 * time.Second, false},
 		"a rogue's own just after an outage": {"outside_faults=true", 26, 9 * time.Second, false},
+		"just after the timetable's outage":  {fmt.Sprintf(freeze, `, "broker-3"`), 0, 9 * time.Second, true},
+		"a rogue's own just after that":      {fmt.Sprintf(freeze, `, "broker-3"`), 26, 9 * time.Second, false},
+		"after one in which a quorum stayed": {fmt.Sprintf(freeze, ""), 0, 9 * time.Second, false},
 	} {
 		r := judgedAfter(t, 100, func(l *record.Load) {
 			l.Groups["g"].RogueGrants = []uint64{1}

@@ -24,7 +24,7 @@ type Rogues struct {
 	WorstOnTime float64 `json:"worst_share_on_time"`
 	// Contained runs from the first rogue's start until the last time that too few lanes were on time.
 	Contained Millis `json:"contained_after_ms"`
-	// AllOnTime is the same for lanes that were late for any reason. It differs only with outside faults.
+	// AllOnTime is the same for lanes that were late for any reason. It differs only with outages or outside faults.
 	AllOnTime Millis `json:"all_on_time_after_ms"`
 	// HonestP99 is of the lanes that no rogue ever held.
 	HonestP99 Millis `json:"honest_lanes_p99_ms"`
@@ -33,7 +33,7 @@ type Rogues struct {
 func (r *Rogues) String() string {
 	text := fmt.Sprintf("granted %d lanes; %.0f%% on time at worst, and %.0f%% or more after %v", r.Grants, 100*r.WorstOnTime, 100*containedShare, r.Contained)
 	if r.AllOnTime != r.Contained {
-		text += fmt.Sprintf(", or after %v with the lanes that outside faults made late", r.AllOnTime)
+		text += fmt.Sprintf(", or after %v with the lanes that faults made late", r.AllOnTime)
 	}
 	return fmt.Sprintf("%s; other lanes p99 %v", text, r.HonestP99)
 }
@@ -97,20 +97,21 @@ const recoverWithin = 5 * time.Second
 
 type span struct{ from, to time.Duration }
 
-// disturbances are the traces that outside faults left in a run, which is told nothing of them.
+// disturbances are the timetable's outages, and the traces that outside faults left in a run, which is told nothing of them.
 type disturbances []span
 
 func (ds disturbances) excuse(at time.Duration) bool {
 	return slices.ContainsFunc(ds, func(d span) bool { return at >= d.from && at <= d.to+(d.to-d.from)+recoverWithin })
 }
 
-func (b *builder) disturbances(group string) disturbances {
-	if !b.scenario.OutsideFaults {
-		return nil
+func (b *builder) disturbances(group string) (ds disturbances) {
+	if b.scenario.OutsideFaults {
+		ds = slices.Concat(b.brokerChanges(), b.cutOffWorkers(group))
 	}
-	ds := slices.Concat(b.brokerChanges(), b.cutOffWorkers(group))
 	for _, o := range b.silences() {
-		ds = append(ds, span{time.Duration(o.At), time.Duration(o.At + o.Length)})
+		if b.scenario.OutsideFaults || b.planned(o) {
+			ds = append(ds, span{time.Duration(o.At), time.Duration(o.At + o.Length)})
+		}
 	}
 	return ds
 }
