@@ -59,3 +59,21 @@ func TestAnOwnGroupHasNoWorkersWhileTheDisksAreDownToTheirReserve(t *testing.T) 
 		t.Error(refusal)
 	}
 }
+
+func TestANewOwnGroupFollowsAnotherOnlyIfThatMayHaveHadItsName(t *testing.T) {
+	f := newFixture(t, 1)
+	for i := range 100 {
+		if g := f.toggleOwn(fmt.Sprint(i)); g.Identity.Follows != 0 {
+			t.Fatalf("the new name %s follows height %d", g.Name, g.Identity.Follows)
+		}
+		f.toggleOwn(fmt.Sprint(i))
+	}
+	if f.toggleOwn("0").Identity.Follows == 0 {
+		t.Error("the first name is forgotten")
+	}
+	f.groups.state.Deleted[0].Names = nil // as earlier rules leave it
+	f.toggleOwn("0")
+	if f.toggleOwn("new").Identity.Follows == 0 {
+		t.Error("a name that earlier rules may have deleted counts as new")
+	}
+}

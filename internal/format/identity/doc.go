@@ -38,5 +38,6 @@
 //
 // A Revoke request also changes a member's own groups, with an OwnGroupChange. Two configurations of one version
 // are ordered by the sum of those groups' revision and their revocations. All the groups of its own that a member
-// has deleted share one DeletedGroup, named "MEMBER/".
+// has deleted share one DeletedGroup, named "MEMBER/". From the seventh rules, each sets four of its 8,192 bits
+// of names, which are the first four big-endian u32s of its name's SHA-256 sum, modulo that number.
 package identity
