@@ -20,8 +20,8 @@ import (
 // archivedRig has one lane, whose three events are only in the archive, and a group that is at the second.
 func archivedRig(t *testing.T) (r *rig, secondAt time.Time) {
 	dir := t.TempDir()
-	r = newRig(t, tallytest.Config{Lanes: 1, Archive: dir})
-	r.propose(tallylog.DeleteGroup(group), tallylog.UpdateTopic(topic, func(c *tallylog.TopicConfig) {
+	r = newRig(t, tallytest.Config{Topics: oneLane, Archive: dir})
+	r.propose(tallylog.UpdateTopic(topic, func(c *tallylog.TopicConfig) {
 		c.Archives, c.RetentionAge.Duration = []string{"bank-1"}, 4*time.Second
 	}))
 	r.fill(0, tallylog.Event{})

@@ -13,10 +13,12 @@ import (
 	"github.com/tallyway/tallylog/tallytest"
 )
 
+// oneLane is for a cluster that begins with no group.
+var oneLane = []tallylog.TopicConfig{{Name: topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"*"}}}
+
 // endedRig has one lane of six events, and a group that ends after the third.
 func endedRig(t *testing.T) *rig {
-	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	r.propose(tallylog.DeleteGroup(group))
+	r := newRig(t, tallytest.Config{Topics: oneLane}, quietly)
 	r.fill(0, make([]tallylog.Event, 3)...)
 	cut := must(r.client.Cut(t.Context(), topic, time.Now().Add(time.Second)))(t)
 	r.fill(0, make([]tallylog.Event, 3)...)

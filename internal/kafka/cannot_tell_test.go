@@ -117,18 +117,6 @@ func TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpochAfterARestart(t *test
 	openEpochWithoutReading(t, (*rig).crash)
 }
 
-func TestAConsumerThatIsCutOffForAMinuteIsNotLedIntoAGroupThatWasMadeAgain(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.join("c", group)
-		r.whileDown(r.remakeGroup)
-		r.dial("c").joinAnew()
-		time.Sleep(61 * time.Second)
-		wantCode(t, r.dial("c").joinAnew(), kerr.InvalidGroupID)
-	})
-}
-
 // In a private topic, an id that is not random has no notes.
 func TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpochOfAnIDThatIsNotRandom(t *testing.T) {
 	known.Bug(t)

@@ -145,31 +145,6 @@ func (c *catalog) lane(ctx context.Context, name string, number int32) (*topic, 
 	return t, c.accepted()
 }
 
-// group is what a group.id stands for.
-type group struct {
-	*tallylog.GroupConfig
-	topic *topic
-}
-
-// group asks the cluster what a group.id stands for.
-func (c *catalog) group(ctx context.Context, id string) (group, error) {
-	v, err := c.cluster(ctx)
-	if err != nil {
-		return group{}, err
-	}
-	return v.group(id)
-}
-
-// group returns the one of just that name, or else the member's own.
-func (v *view) group(id string) (group, error) {
-	for _, name := range []string{id, v.member + "/" + id} {
-		if i := slices.IndexFunc(v.Groups, func(g tallylog.GroupConfig) bool { return g.Name == name }); i >= 0 {
-			return group{&v.Groups[i], v.topics[v.Groups[i].Topic]}, nil
-		}
-	}
-	return group{}, fmt.Errorf("group %.64q %w: groups are made with 'tallylog group create'", id, tallylog.ErrNotFound)
-}
-
 // allowsSkips answers from what is known, and asks the cluster for next time.
 func (c *catalog) allowsSkips(group string) bool {
 	v, _ := c.info.latest(time.Now().Add(-configMaxAge))

@@ -16,7 +16,7 @@ import (
 
 // offsetCommit answers once the group has accepted the offsets.
 func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *kmsg.OffsetCommitResponse) error {
-	member, err := c.findInEpoch(q.Group, q.MemberID, q.Generation, nil)
+	member, err := c.find(q.Group, q.MemberID)
 	if err != nil {
 		return c.survivable(q, err)
 	}
@@ -167,5 +167,8 @@ func (c call) describeGroup(ctx context.Context, info *view, name string) (*topi
 		return nil, nil, err
 	}
 	described, err := c.catalog.client.DescribeGroup(ctx, g.Name)
-	return g.topic, described, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return g.topic, described, g.is(described.ID)
 }

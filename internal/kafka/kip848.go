@@ -61,7 +61,7 @@ func (c call) heartbeater(ctx context.Context, q *kmsg.ConsumerGroupHeartbeatReq
 		timeouts := groups.Timeouts{Session: sessionTimeout, Rebalance: millis(q.RebalanceTimeoutMillis)}
 		return c.join(ctx, consumer.Spec{Key: c.key(q.Group, q.MemberID), Timeouts: timeouts, Lost: kerr.UnknownMemberID}, q.SubscribedTopicNames)
 	}
-	return c.findInEpoch(q.Group, q.MemberID, q.MemberEpoch, q.SubscribedTopicNames)
+	return c.find(q.Group, q.MemberID, q.SubscribedTopicNames...)
 }
 
 // ownedIn returns the topic's lanes that a client reports, or nil if it reports no change.

@@ -34,12 +34,13 @@ func (c call) join(ctx context.Context, spec consumer.Spec, topics []string) (*c
 		g, err = c.catalog.group(ctx, spec.Group)
 	}
 	if errors.Is(err, tallylog.ErrNotFound) && c.UnknownGroups != Refuse {
-		g, err = c.makeGroup(spec.Group, topics)
+		g, err = c.makeGroup(ctx, spec.Group, topics)
 	}
 	if err != nil {
 		return nil, err
 	}
 	spec.GroupName, spec.Topic = g.Name, g.Topic
+	spec.Admit = func(ctx context.Context) error { return c.catalog.admit(ctx, g) }
 	if err := cmp.Or(checkSubscription(spec, topics), c.mayRead(g.Topic)); err != nil {
 		return nil, err
 	}
@@ -48,15 +49,10 @@ func (c call) join(ctx context.Context, spec consumer.Spec, topics []string) (*c
 
 // find returns the consumer that a request says it is from. The request may say what that subscribes to.
 func (c call) find(group, id string, topics ...string) (*consumer.Consumer, error) {
-	return c.findInEpoch(group, id, 0, topics)
-}
-
-// findInEpoch is find for a request that may have an epoch of KIP-848.
-func (c call) findInEpoch(group, id string, epoch int32, topics []string) (*consumer.Consumer, error) {
 	if c.catalog.accepted() != nil {
 		c.consumers.LeaveAll() // joining again will tell each client why
 	}
-	member, err := c.consumers.Find(c.key(group, id), epoch)
+	member, err := c.consumers.Find(c.key(group, id))
 	if err == nil && len(topics) > 0 {
 		err = checkSubscription(member.Spec, topics)
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/kafka/consumer"
 )
 
 // UnknownGroups says what comes of a group.id that names no group.
@@ -27,13 +26,13 @@ const (
 )
 
 // makeGroup makes the member's own group for a group.id, unless someone else just has.
-func (c call) makeGroup(id string, topics []string) (group, error) {
-	if _, deleted := c.catalog.voted.Load(id); deleted {
-		return group{}, fmt.Errorf("the members deleted group %s, and a new one would repeat its events: %w", id, kerr.InvalidGroupID)
-	} else if c.consumers.Former(c.key(id, "")) != nil {
-		return group{}, consumer.ErrDeleted
-	} else if c.UnknownGroups == OnlyAssign {
+func (c call) makeGroup(ctx context.Context, id string, topics []string) (group, error) {
+	if c.UnknownGroups == OnlyAssign {
 		return group{}, fmt.Errorf("there is no group %.140q: make it with 'tallylog group create', or see the gateway's --unknown-groups: %w", id, kerr.InvalidGroupID)
+	} else if deleted, err := c.catalog.votedAway(ctx, id); err != nil {
+		return group{}, err
+	} else if deleted {
+		return group{}, fmt.Errorf("the members deleted group %s, and a new one would repeat its events: %w", id, kerr.InvalidGroupID)
 	} else if len(topics) != 1 {
 		return group{}, fmt.Errorf("a group has just one topic: %w", kerr.InconsistentGroupProtocol)
 	} else if err := c.mayRead(topics[0]); err != nil {
@@ -100,7 +99,7 @@ func (c call) deleteGroup(ctx context.Context, info *view, id string) error {
 	} else if identity.OwnerOf(g.Name) == "" {
 		return fmt.Errorf("deleting group %s takes a vote, by 'tallylog group delete': %w", id, kerr.GroupAuthorizationFailed)
 	}
-	if described, err := c.catalog.client.DescribeGroup(ctx, g.Name); err != nil {
+	if _, described, err := c.describeGroup(ctx, info, id); err != nil {
 		return err
 	} else if len(described.Workers) > 0 {
 		return kerr.NonEmptyGroup

@@ -27,7 +27,6 @@ type Consumer struct {
 	registry   *Registry
 	bell       bell
 	stopWorker func()
-	groupID    uint64 // set before holder
 
 	mu      sync.Mutex
 	state   *groups.Consumer
@@ -45,32 +44,31 @@ type Consumer struct {
 // work runs the worker until ctx ends.
 func (c *Consumer) work(ctx context.Context, client *tallylog.Client) {
 	holder, err := c.hold(ctx, client)
-	if errors.Is(err, tallylog.ErrLimit) {
+	if err == nil {
+		defer func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+			defer cancel()
+			_ = holder.Close(ctx) // if that fails, the group takes the lanes
+		}()
+		err = c.Admit(ctx) // again, since the group may have been made anew meanwhile
+	} else if errors.Is(err, tallylog.ErrLimit) {
 		err = fmt.Errorf("%w: %w", err, kerr.GroupMaxSizeReached)
 	}
 	c.mu.Lock()
-	c.holder, c.refusal = holder, err
+	if c.refusal = err; err == nil {
+		c.holder = holder
+	}
 	c.mu.Unlock()
 	if c.follow(); err == nil {
 		<-ctx.Done()
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
-		defer cancel()
-		_ = holder.Close(ctx) // if that fails, the group takes the lanes
 	}
 }
 
 func (c *Consumer) hold(ctx context.Context, client *tallylog.Client) (*tallylog.Holder, error) {
-	info, err := client.DescribeGroup(ctx, c.GroupName)
-	if err == nil {
-		err = c.registry.admit(ctx, client, c.Spec, info.ID)
-	}
-	if err != nil {
+	if err := c.Admit(ctx); err != nil {
 		return nil, err
 	}
-	keepTraces(ctx, client, topicTrace(c.Topic, c.ClientID), c.groupTrace(info.ID))
-	keepTraces(ctx, client, c.nameTrace()) // last, since by itself it tells of an earlier group
-	c.groupID = info.ID
-	c.Do(func(state *groups.Consumer, _ time.Time) { state.CountFrom(firstEpoch(info.ID), epochTags) })
+	keepTrace(ctx, client, topicTrace(c.Topic, c.ClientID))
 	name := strings.ToValidUTF8(c.ClientID[:min(len(c.ClientID), tallylog.MaxWorkerName)], "?")
 	return client.Hold(ctx, tallylog.HolderConfig{Group: c.GroupName, Topic: c.Topic, Name: name, OnChange: c.follow, OnEvents: c.bell.ring})
 }

@@ -11,13 +11,11 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog/internal/host/account"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
-	"github.com/tallyway/tallylog/internal/kafka/trace"
 )
 
 const maxConsumers = 1024
@@ -41,6 +39,8 @@ type Spec struct {
 	groups.Timeouts
 	// GroupName is the cluster's name for the client's Group.
 	GroupName, Topic string
+	// Admit says whether Group may stand for the group that has that name now.
+	Admit func(context.Context) error
 	// Lost is the answer to a commit of a lane that is not its own, which differs by protocol.
 	Lost *kerr.Error
 }
@@ -54,9 +54,6 @@ type reading struct {
 type Registry struct {
 	clients *pool.Pool
 	workers sync.WaitGroup
-	formers *lru.Cache[Key, former] // by keys with no ID
-	// met has the client ids that have asked to join under each name, and when each was last refused.
-	met *lru.Cache[trace.Trace, time.Time]
 
 	mu        sync.RWMutex
 	consumers map[Key]*Consumer
@@ -65,9 +62,7 @@ type Registry struct {
 
 // NewRegistry returns an empty registry.
 func NewRegistry(clients *pool.Pool) *Registry {
-	formers, _ := lru.New[Key, former](4 * maxConsumers) // they fail only for no size
-	met, _ := lru.New[trace.Trace, time.Time](4 * maxConsumers)
-	return &Registry{clients: clients, formers: formers, met: met, consumers: map[Key]*Consumer{}, alike: map[reading]Alike{}}
+	return &Registry{clients: clients, consumers: map[Key]*Consumer{}, alike: map[reading]Alike{}}
 }
 
 // Join adds a consumer, in place of any with its key. It does not wait for the cluster to let its worker in.
@@ -108,21 +103,19 @@ func (r *Registry) remove(c *Consumer) {
 	}
 }
 
-// Find returns a consumer that is still in its group. The epoch is the client's under KIP-848, or else 0.
-func (r *Registry) Find(key Key, epoch int32) (*Consumer, error) {
-	key, was := parseKey(key, epoch)
+// Find returns a consumer that is still in its group.
+func (r *Registry) Find(key Key) (*Consumer, error) {
 	r.mu.RLock()
 	c := r.consumers[key]
 	r.mu.RUnlock()
-	var err error = kerr.UnknownMemberID
-	if c != nil {
-		if err = c.failure(); err == nil {
-			return c, nil
-		}
-		c.Leave()
+	if c == nil {
+		return nil, kerr.UnknownMemberID
 	}
-	r.noteFormer(key, was)
-	return nil, err
+	if err := c.failure(); err != nil {
+		c.Leave()
+		return nil, err
+	}
+	return c, nil
 }
 
 // Of returns a caller's consumers of a topic.

@@ -4,15 +4,13 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/kafka/trace"
 )
 
-// A consumer leaves traces of its client id. So each of the member's gateways can tell whether a fetch
-// may be that of a consumer which it does not know, and a join that of one whose group was deleted.
+// A consumer leaves a trace of its client id. So each of the member's gateways can tell whether a fetch
+// may be that of a consumer which it does not know.
 
 const (
 	traceRenewal = state.WriterGrace / 3
@@ -23,12 +21,6 @@ func topicTrace(topic, clientID string) trace.Trace {
 	return trace.Of("%q consumed topic %q", clientID, topic)
 }
 
-func (s Spec) nameTrace() trace.Trace { return trace.Of("%q worked in %q", s.ClientID, s.GroupName) }
-
-func (s Spec) groupTrace(id uint64) trace.Trace {
-	return trace.Of("%q worked in group %d", s.ClientID, id)
-}
-
 // MayHaveConsumed is false if no consumer of a topic has had a client id for as long as the cluster remembers.
 func MayHaveConsumed(ctx context.Context, client *tallylog.Client, topic, clientID string) (bool, error) {
 	if !trace.Kept(client) {
@@ -37,18 +29,14 @@ func MayHaveConsumed(ctx context.Context, client *tallylog.Client, topic, client
 	return topicTrace(topic, clientID).Found(ctx, client)
 }
 
-// keepTraces tries once, and then keeps them there until ctx ends.
-func keepTraces(ctx context.Context, client *tallylog.Client, traces ...trace.Trace) {
+// keepTrace tries once, and then keeps it there until ctx ends.
+func keepTrace(ctx context.Context, client *tallylog.Client, t trace.Trace) {
 	if ctx.Err() != nil {
 		return
 	}
-	next, kept := traceRetry, trace.Kept(client)
-	var leaving errgroup.Group
-	for _, t := range traces {
-		leaving.Go(func() error { return t.Leave(ctx, client) })
-	}
-	if leaving.Wait() == nil && kept {
+	next := traceRetry
+	if kept := trace.Kept(client); t.Leave(ctx, client) == nil && kept {
 		next = traceRenewal
 	}
-	time.AfterFunc(next, func() { keepTraces(ctx, client, traces...) })
+	time.AfterFunc(next, func() { keepTrace(ctx, client, t) })
 }

@@ -18,8 +18,8 @@ import (
 // Consumer is one member of a Kafka group.
 type Consumer struct {
 	life
-	lanes            map[int32]*lane // all that its worker has held, or its client has claimed
-	generation, step int32
+	lanes      map[int32]*lane // all that its worker has held, or its client has claimed
+	generation int32
 	// assigned is the assignment of that generation. It is nil until a classic client has asked for it.
 	assigned []int32
 	reported []int32 // the lanes that a KIP-848 client last said it has
@@ -59,11 +59,8 @@ func (l *lane) due() bool {
 
 // New returns a consumer with no lanes.
 func New(now time.Time, timeouts Timeouts) *Consumer {
-	return &Consumer{life: life{Timeouts: timeouts, heard: now, beat: usualBeat}, lanes: map[int32]*lane{}, generation: 1, step: 1, assigned: []int32{}}
+	return &Consumer{life: life{Timeouts: timeouts, heard: now, beat: usualBeat}, lanes: map[int32]*lane{}, generation: 1, assigned: []int32{}}
 }
-
-// CountFrom raises the generation, and sets by how much it goes up. It must come before any lane is held.
-func (c *Consumer) CountFrom(generation, step int32) { c.generation, c.step = generation, step }
 
 func (c *Consumer) lane(number int32) *lane {
 	if c.lanes[number] == nil {
@@ -141,7 +138,7 @@ func (c *Consumer) settled() bool {
 // owned lanes. It returns the new generation.
 func (c *Consumer) Rejoin(owned []int32) (generation int32) {
 	c.claim(owned)
-	c.generation, c.assigned = c.generation+c.step, nil
+	c.generation, c.assigned = c.generation+1, nil
 	c.behindSince = time.Time{}
 	return c.generation
 }
@@ -175,7 +172,7 @@ func (c *Consumer) Reconcile(now time.Time, seen int32, owned []int32) (lanes []
 		// It may yet take up a lane that it was sent and has not reported.
 		c.claim(slices.Concat(c.reported, c.assigned))
 		if !slices.Equal(c.assigned, c.numbers((*lane).due)) {
-			c.generation += c.step
+			c.generation++
 		}
 		c.assign(now)
 	}
