@@ -103,7 +103,7 @@ func (c *Client) checkStart(ctx context.Context, g *wire.Group) error {
 			continue
 		}
 		var committed bool
-		err := c.scanRecords(ctx, new(polls), HistoryFilter{Group: g.Name, GroupID: &id, FromHeight: id + 1}, wire.GroupRecord_COMMIT, func(*wire.GroupRecord) bool {
+		err := c.scanRecords(ctx, HistoryFilter{Group: g.Name, GroupID: &id, FromHeight: 1}, wire.GroupRecord_COMMIT, func(*identity.Era, *wire.GroupRecord) bool {
 			committed = true
 			return false
 		})

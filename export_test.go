@@ -38,7 +38,7 @@ func (c *Client) HearOldAnswer() {
 
 // RejectionRecords counts the records that brokers keep for a group's rejected events.
 func (c *Client) RejectionRecords(ctx context.Context, group string) (count int, err error) {
-	err = c.scanRecords(ctx, &c.polls, HistoryFilter{Group: group}, wire.GroupRecord_REJECTION, func(*wire.GroupRecord) bool {
+	err = c.scanRecords(ctx, HistoryFilter{Group: group}, wire.GroupRecord_REJECTION, func(*identity.Era, *wire.GroupRecord) bool {
 		count++
 		return true
 	})

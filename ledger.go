@@ -1,6 +1,7 @@
 package tallylog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,34 +22,37 @@ import (
 type HistoryFilter struct {
 	Group string
 	// GroupID picks one of the groups that have had the name, even a deleted one. Without it, entries
-	// are those of the present one, and a FromHeight from the time of an earlier one is ErrNotFound.
+	// are those of the present one, and a start from the time of an earlier one is ErrNotFound.
 	GroupID *uint64
 	Lane    *int
 	// Offset keeps the commit or rejection that covers it, or the moves at it. Use it with Lane. If none is
-	// found for an event that retention has removed, that is ErrTrimmed.
+	// foundEntry for an event that retention has removed, that is ErrTrimmed.
 	Offset *uint64
 	Worker uint64
 	Member string
-	// Since and FromHeight skip older entries, and make the search quicker. If retention has
-	// passed where they start, that is ErrTrimmed. With neither, it starts at the oldest entry kept.
+	// After goes on from an entry's Position, with the filter that gave it. If a recovery may
+	// have given that entry up, that is ErrHistoryLost.
+	After HistoryPosition
+	// Since and FromHeight skip older entries, and make the search quicker. If retention has passed
+	// where they or After start, that is ErrTrimmed. With none, it starts at the oldest entry kept.
 	// It is ErrTrimmed too if retention overtakes a search that has already given an entry.
-	// A FromHeight past entries that this client gave, and that a recovery gave up, is ErrHistoryLost.
-	// A recovery uses heights again, so a program that keeps its place across restarts should give the Time of
-	// its last entry as Since. Without that, a new client gets ErrHistoryLost if it would skip entries from after a recovery.
+	// A recovery can use heights again, so on a cluster that has had one, a FromHeight above 1 is ErrInvalid.
 	Since      time.Time
 	FromHeight uint64
 }
 
 // HistoryEntry is what every entry of a group's history has.
 type HistoryEntry struct {
-	Group   string    `json:"group"`
-	GroupID uint64    `json:"group_id"` // as in GroupInfo
-	Height  uint64    `json:"height"`
-	Time    time.Time `json:"time"`
-	Lane    int       `json:"lane"`
-	Epoch   uint64    `json:"epoch"`
-	Worker  uint64    `json:"worker"`
-	Member  string    `json:"member"` // of the worker
+	Group   string `json:"group"`
+	GroupID uint64 `json:"group_id"` // as in GroupInfo
+	Height  uint64 `json:"height"`
+	// Position is what to keep in order to go on from this entry.
+	Position HistoryPosition `json:"position"`
+	Time     time.Time       `json:"time"`
+	Lane     int             `json:"lane"`
+	Epoch    uint64          `json:"epoch"`
+	Worker   uint64          `json:"worker"`
+	Member   string          `json:"member"` // of the worker
 }
 
 // LedgerEntry credits a worker with the offsets [From, To). Each committed offset is in exactly one of its group's.
@@ -89,19 +93,7 @@ func (c *Client) Ledger(ctx context.Context, filter HistoryFilter) iter.Seq2[Led
 
 // Rejected yields the events that a group's handlers rejected, as Ledger does commits.
 func (c *Client) Rejected(ctx context.Context, filter HistoryFilter) iter.Seq2[RejectedEvent, error] {
-	return func(yield func(RejectedEvent, error) bool) {
-		err := c.scanRecords(ctx, &c.polls, filter, wire.GroupRecord_REJECTION, func(r *wire.GroupRecord) bool {
-			for offset := range r.Rejection().Offsets() { // events with one reason share a record
-				if (filter.Offset == nil || offset == *filter.Offset) && !yield(newRejectedEvent(c.conn.Cluster(), r, offset), nil) {
-					return false
-				}
-			}
-			return true
-		})
-		if err != nil {
-			yield(RejectedEvent{}, err)
-		}
-	}
+	return history(ctx, c, filter, wire.GroupRecord_REJECTION, newRejectedEvent)
 }
 
 // Moves yields a group's changes of owner, as Ledger does commits. A filter's Worker
@@ -110,35 +102,68 @@ func (c *Client) Moves(ctx context.Context, filter HistoryFilter) iter.Seq2[Lane
 	return history(ctx, c, filter, wire.GroupRecord_MOVE, newLaneMove)
 }
 
-func newHistoryEntry(cluster *identity.Cluster, r *wire.GroupRecord) HistoryEntry {
-	entry := HistoryEntry{Group: r.Group, GroupID: r.GroupId, Height: r.Height, Time: time.Unix(0, r.Time), Lane: int(r.Lane), Epoch: r.Epoch, Worker: r.Worker}
+// foundEntry is one entry of a record. Events that were rejected for one reason share a record.
+type foundEntry struct {
+	*wire.GroupRecord
+	offset   uint64
+	position HistoryPosition
+}
+
+// entriesOf yields those of a record that was read in an era, if they match the filter's offset.
+func (f HistoryFilter) entriesOf(era *identity.Era, r *wire.GroupRecord) iter.Seq[foundEntry] {
+	offsets := slices.Values([]uint64{r.From})
+	if r.Kind == wire.GroupRecord_REJECTION {
+		offsets = r.Rejection().Offsets()
+	}
+	return func(yield func(foundEntry) bool) {
+		for offset := range offsets {
+			if (r.Kind == wire.GroupRecord_COMMIT || f.Offset == nil || offset == *f.Offset) && !yield(entryAt(era, r, offset)) {
+				return
+			}
+		}
+	}
+}
+
+func newHistoryEntry(cluster *identity.Cluster, r foundEntry) HistoryEntry {
+	entry := HistoryEntry{
+		Group: r.Group, GroupID: r.GroupId, Height: r.Height, Time: time.Unix(0, r.Time), Lane: int(r.Lane), Epoch: r.Epoch, Worker: r.Worker, Position: r.position,
+	}
 	if r.Worker != 0 {
 		entry.Member = cluster.Member(wire.MemberID(r.Member)).GetName()
 	}
 	return entry
 }
 
-func newLedgerEntry(cluster *identity.Cluster, r *wire.GroupRecord) LedgerEntry {
+func newLedgerEntry(cluster *identity.Cluster, r foundEntry) LedgerEntry {
 	return LedgerEntry{newHistoryEntry(cluster, r), r.From, r.To, r.Request, r.Signature}
 }
 
-func newRejectedEvent(cluster *identity.Cluster, r *wire.GroupRecord, offset uint64) RejectedEvent {
+func newRejectedEvent(cluster *identity.Cluster, r foundEntry) RejectedEvent {
 	var approvers []string
 	for _, member := range r.Approvers {
 		approvers = append(approvers, cluster.Member(wire.MemberID(member)).GetName())
 	}
-	return RejectedEvent{newHistoryEntry(cluster, r), offset, r.Reason, strings.Join(approvers, ",")}
+	return RejectedEvent{newHistoryEntry(cluster, r), r.offset, r.Reason, strings.Join(approvers, ",")}
 }
 
-func newLaneMove(cluster *identity.Cluster, r *wire.GroupRecord) LaneMove {
+func newLaneMove(cluster *identity.Cluster, r foundEntry) LaneMove {
 	return LaneMove{newHistoryEntry(cluster, r), r.Previous, r.From, causeOf(r.Cause)}
 }
 
-func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind wire.GroupRecord_Kind,
-	convert func(*identity.Cluster, *wire.GroupRecord) T,
-) iter.Seq2[T, error] {
+func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind wire.GroupRecord_Kind, convert func(*identity.Cluster, foundEntry) T) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		err := c.scanRecords(ctx, &c.polls, filter, kind, func(r *wire.GroupRecord) bool { return yield(convert(c.conn.Cluster(), r), nil) })
+		resumed := resumption{after: filter.After}
+		err := c.scanRecords(ctx, filter, kind, func(era *identity.Era, r *wire.GroupRecord) bool {
+			for entry := range filter.entriesOf(era, r) {
+				if resumed.admits(entry.position) && !yield(convert(c.conn.Cluster(), entry), nil) {
+					return false
+				}
+			}
+			return !resumed.seeking || r.Height == filter.After.height
+		})
+		if err == nil && resumed.seeking {
+			err = errOtherFilter
+		}
 		if err != nil {
 			var none T
 			yield(none, err)
@@ -146,8 +171,8 @@ func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind w
 	}
 }
 
-// scanRecords visits the matching records until visit returns false.
-func (c *Client) scanRecords(ctx context.Context, polled *polls, filter HistoryFilter, kind wire.GroupRecord_Kind, visit func(*wire.GroupRecord) bool) error {
+// scanRecords visits the matching records, with the era in which they are read, until visit returns false.
+func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wire.GroupRecord_Kind, visit func(*identity.Era, *wire.GroupRecord) bool) error {
 	for tryArchives := true; ; {
 		var begun bool
 		var givenUp error
@@ -155,13 +180,8 @@ func (c *Client) scanRecords(ctx context.Context, polled *polls, filter HistoryF
 		if s.archived != nil && tryArchives {
 			s.query, s.gap, tryArchives = s.archived, nil, false
 		}
-		if err == nil {
-			err = polled.check(c.conn.Core, filter.poll(kind), filter.FromHeight, identity.Position{Era: basis.Era, Height: s.present})
-		}
-		if err == nil {
-			if given, follows := polled.given(filter.poll(kind), filter, basis.Era); !follows {
-				err = c.checkSkipped(ctx, s, filter, basis.Era, given)
-			}
+		if basis.Era != nil && (err == nil || errors.Is(err, ErrNotFound)) { // a recovery may have given the group up too
+			err = cmp.Or(filter.checkStart(basis.Era, c.conn.Core.Recovery() != ""), err)
 		}
 		if err == nil && (s.gap == nil || s.oneEvent) {
 			basis.Height = s.query.Height
@@ -170,10 +190,7 @@ func (c *Client) scanRecords(ctx context.Context, polled *polls, filter HistoryF
 					return false
 				}
 				begun = begun || len(page.Answer.Records) > 0
-				return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool {
-					polled.gave(filter.poll(kind), identity.Position{Era: basis.Era, Height: r.Height})
-					return (kind != wire.GroupRecord_MOVE || filter.Offset == nil || r.From == *filter.Offset) && !visit(r)
-				})
+				return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool { return !visit(basis.Era, r) })
 			})
 			if err != nil {
 				givenUp = c.conn.CheckKept(basis)
@@ -259,7 +276,7 @@ func (f HistoryFilter) query(cluster *identity.Cluster, id wire.TopicID, kind wi
 		return nil, fmt.Errorf("%w: group %q %w", ErrRefused, f.Group, ErrNotFound)
 	}
 	q := &wire.RecordsQuery{
-		Group: f.Group, Topic: topic.GetId(), Kind: kind, From: &wire.RecordsPlace{Height: f.FromHeight}, Offset: f.Offset, Worker: f.Worker,
+		Group: f.Group, Topic: topic.GetId(), Kind: kind, From: &wire.RecordsPlace{Height: f.firstHeight()}, Offset: f.Offset, Worker: f.Worker,
 		Since: wire.Time(f.Since),
 	}
 	if kind == wire.GroupRecord_MOVE {

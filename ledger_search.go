@@ -21,10 +21,6 @@ type search struct {
 	oneEvent bool
 	// archived, if set, is the query that would close the gap, if brokers' archives go back so far.
 	archived *wire.Query
-	// present is the cluster's height, or at least the one asked for if the search has not learnt that.
-	present uint64
-	// first is the lowest height that can have a kept record of the group.
-	first uint64
 }
 
 // newSearch asks for the filter's kept records, up to the present or to the end of their group.
@@ -46,29 +42,28 @@ func (c *Client) newSearch(ctx context.Context, filter HistoryFilter, kind wire.
 		kept, g.described.Floor = described.GetTopic(), described.Floor
 	}
 	floor, id := g.described.Floor, g.described.GetGroup().GetInfo().GetIdentity().GetId()
-	q.From.Height = max(filter.FromHeight, floor+1)
+	from := filter.firstHeight()
+	q.From.Height = max(from, floor+1)
 	follows, err := c.keepToPresentGroup(ctx, g.described, q)
 	if err != nil {
 		return search{}, err
 	}
+	// A poll by height asks for the one after its last entry's.
+	last := max(filter.After.height+1, filter.FromHeight) - 1
 	// An id of 0 may be that of several groups under the first rules, so it pins none.
-	if pinned := filter.GroupID != nil && id != 0; !pinned && filter.FromHeight != 0 && follows != 0 && filter.FromHeight <= follows+1 {
-		return search{}, fmt.Errorf("%w: the group %q of height %d %w: a later one has a ledger of its own", ErrRefused, filter.Group, filter.FromHeight, ErrNotFound)
+	if pinned := filter.GroupID != nil && id != 0; !pinned && from != 0 && follows != 0 && last <= follows {
+		return search{}, fmt.Errorf("%w: the group %q of height %d %w: a later one has a ledger of its own", ErrRefused, filter.Group, from, ErrNotFound)
 	}
 	s := search{
 		query:    &wire.Query{Height: g.described.Height, Question: &wire.Query_Records{Records: q}},
 		oneEvent: filter.Lane != nil && filter.Offset != nil && kind != wire.GroupRecord_MOVE,
-		first:    max(floor+1, firstHeight(id, follows)),
 	}
-	if s.present = g.described.Height; g.deleted {
-		s.present = max(s.present, filter.FromHeight)
-	}
-	reachesFloor := max(filter.FromHeight, id+1) <= floor && q.From.Height == floor+1
+	reachesFloor := max(from, id+1) <= floor && q.From.Height == floor+1
 	if allGone := g.deleted && g.described.Height <= floor; reachesFloor && filter.wantsRemoved(kept, allGone) {
 		s.gap = fmt.Errorf("the history of group %q up to height %d is %w", filter.Group, floor, ErrTrimmed)
 		if c.conn.Cluster().Archived(g.topic) {
 			s.archived = proto.CloneOf(s.query)
-			s.archived.GetRecords().From.Height = max(filter.FromHeight, firstHeight(id, follows))
+			s.archived.GetRecords().From.Height = max(from, firstHeight(id, follows))
 		}
 	}
 	return s, nil
@@ -81,7 +76,7 @@ func (f HistoryFilter) wantsRemoved(kept *wire.TopicInfo, allGone bool) bool {
 		return false
 	}
 	if f.Offset == nil {
-		return f.FromHeight != 0 || !f.Since.IsZero() || allGone
+		return f.firstHeight() != 0 || !f.Since.IsZero() || allGone
 	}
 	starts := kept.GetStarts()
 	if f.Lane != nil {

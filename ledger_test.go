@@ -280,6 +280,9 @@ func TestTheLedgerOfAGroupThatWasMadeAgainCreditsEachOffsetOnce(t *testing.T) {
 			if _, err := collect(c.Ledger(ctx, tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: old.Height + 1})); !errors.Is(err, tallylog.ErrNotFound) {
 				t.Errorf("going on from the old group's last entry gave %v", err)
 			}
+			if _, err := collect(c.Ledger(ctx, tallylog.HistoryFilter{Group: tallytest.Group, After: old.Position})); !errors.Is(err, tallylog.ErrNotFound) {
+				t.Errorf("going on from its position gave %v", err)
+			}
 			if events, last := credited(tallylog.HistoryFilter{GroupID: &old.GroupID}); rules != identity.FirstRules && (events != 4 || last.Height != old.Height) {
 				t.Errorf("the old group's ledger has %d events, up to %+v", events, last)
 			}

@@ -293,7 +293,8 @@ func (c *Client) ProveLie(ctx context.Context, broker int) ([]byte, error) {
 	return dispute.EncodeEvidence(e), nil
 }
 
-func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
+// newProvenEvent takes the era in which the proof was made.
+func newProvenEvent(cluster *identity.Cluster, era *identity.Era, e *dispute.Event) *ProvenEvent {
 	p := &ProvenEvent{
 		Topic:  cmp.Or(e.Facts.TopicName, cluster.Topic(e.Lane.Topic).GetName(), fmt.Sprint(e.Lane.Topic)),
 		Record: newRecord(cluster, e.Lane.Number, e.Offset, e.Event, e.Origin),
@@ -320,13 +321,13 @@ func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 	for _, r := range e.Records {
 		switch r.Kind {
 		case wire.GroupRecord_COMMIT:
-			commit := ProvenCommit{LedgerEntry: newLedgerEntry(cluster, r)}
+			commit := ProvenCommit{LedgerEntry: newLedgerEntry(cluster, entryAt(era, r, r.From))}
 			if key, signed := e.WorkerKeys[r]; signed {
 				commit.WorkerKey = key[:]
 			}
 			p.Commits = append(p.Commits, commit)
 		case wire.GroupRecord_REJECTION:
-			p.Rejections = append(p.Rejections, newRejectedEvent(cluster, r, e.Offset))
+			p.Rejections = append(p.Rejections, newRejectedEvent(cluster, entryAt(era, r, e.Offset)))
 		}
 	}
 	return p

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/tool/member"
@@ -244,120 +243,6 @@ func TestCloseHearsOfARecoveryThatComesAfterItsFirstRequestHasExpired(t *testing
 		backup.Recover()
 		if err := <-closed; !errors.Is(err, tallylog.ErrHistoryLost) {
 			t.Errorf("the event is not in the log, and Close got %v", err)
-		}
-	})
-}
-
-func TestAPollOfTheLedgerPassesNoEntryAtAHeightThatARecoveryUsedAgain(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		cluster := oneLane(t, "kept")
-		c := cluster.Client(0)
-		pollFrom := func(c *tallylog.Client, height uint64) ([]tallylog.LedgerEntry, error) {
-			return collect(c.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: height}))
-		}
-		drain(t, cluster.Client(1), tallytest.Group, 1)
-		backup := recoverytest.BackUp(t, cluster)
-		time.Sleep(time.Minute)
-		backup.Send(tallytest.Topic, "lost")
-		drain(t, cluster.Client(1), tallytest.Group, 2)
-		seen, err := pollFrom(c, 0)
-		must(t, err)
-		afterKept, afterLost := seen[0].Height+1, seen[1].Height+1
-
-		backup.Recover()
-		backup.Send(tallytest.Topic, "new", "new")
-		drain(t, cluster.Client(1), tallytest.Group, 3)
-		if entries, err := pollFrom(cluster.Client(0), afterLost); !errors.Is(err, tallylog.ErrHistoryLost) {
-			t.Errorf("from a height that is yet to come again, a new client gets %v and %v", entries, err)
-		}
-		time.Sleep(2 * time.Minute)
-		for range 2 {
-			if entries, err := pollFrom(c, afterLost); !errors.Is(err, tallylog.ErrHistoryLost) {
-				t.Errorf("the poll gets %v and %v", entries, err)
-			}
-		}
-		if entries, err := pollFrom(c, afterKept); err != nil || len(entries) == 0 || entries[len(entries)-1].To != 3 {
-			t.Errorf("from the last entry that was kept, it gets %v and %v", entries, err)
-		}
-		must(t, errorOf(pollFrom(c, afterLost)))
-	})
-}
-
-func TestAPollerThatRestartsAcrossARecoveryPassesNoEntryOfTheLedger(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		cluster := oneLane(t, "kept")
-		restartAt := func(height uint64, since time.Time) ([]tallylog.LedgerEntry, error) {
-			return collect(cluster.Client(0).Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: height, Since: since}))
-		}
-		commit := func(end uint64) tallylog.LedgerEntry {
-			drain(t, cluster.Client(1), tallytest.Group, end)
-			all, err := restartAt(0, time.Time{})
-			must(t, err)
-			return all[len(all)-1]
-		}
-		kept := commit(1)
-		backup := recoverytest.BackUp(t, cluster)
-		time.Sleep(time.Minute)
-		backup.Send(tallytest.Topic, "lost")
-		lost := commit(2)
-		backup.Recover()
-		backup.Send(tallytest.Topic, "new")
-		first := commit(2)
-		time.Sleep(2 * time.Minute)
-		backup.Send(tallytest.Topic, "newer")
-		last := commit(3)
-
-		for _, earlier := range []tallylog.LedgerEntry{kept, last} {
-			c := cluster.Client(0)
-			for _, err := range c.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, Since: earlier.Time}) {
-				must(t, err)
-				break
-			}
-			if _, err := collect(c.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: lost.Height + 1, Since: lost.Time})); !errors.Is(err, tallylog.ErrHistoryLost) {
-				t.Errorf("once it has looked at the entry of height %d, it gets %v", earlier.Height, err)
-			}
-		}
-		auditor := cluster.Client(0)
-		must(t, errorOf(collect(auditor.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group}))))
-		if _, err := collect(auditor.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: lost.Height + 1, Since: lost.Time})); !errors.Is(err, tallylog.ErrHistoryLost) {
-			t.Errorf("once its client has read the whole ledger, it gets %v", err)
-		}
-		for _, since := range []time.Time{{}, lost.Time} {
-			if entries, err := restartAt(lost.Height+1, since); !errors.Is(err, tallylog.ErrHistoryLost) {
-				t.Errorf("after a lost entry, and since %v, it gets %d entries and %v", since, len(entries), err)
-			}
-		}
-		if entries, err := restartAt(kept.Height+1, time.Time{}); err != nil || len(entries) != 2 {
-			t.Errorf("after a kept entry, it gets %v and %v", entries, err)
-		}
-		if entries, err := restartAt(first.Height+1, first.Time); err != nil || len(entries) != 1 {
-			t.Errorf("after a new entry, it gets %v and %v", entries, err)
-		}
-	})
-}
-
-// Its client cannot tell that those entries went to another part of the program.
-func TestARestartedPollerWithNoTimeIsToldOfALossThoughItsClientHasReadTheLedger(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		cluster, whole := oneLane(t, "kept"), tallylog.HistoryFilter{Group: tallytest.Group}
-		drain(t, cluster.Client(1), tallytest.Group, 1)
-		backup := recoverytest.BackUp(t, cluster)
-		time.Sleep(time.Minute)
-		backup.Send(tallytest.Topic, "lost")
-		drain(t, cluster.Client(1), tallytest.Group, 2)
-		before, err := collect(cluster.Client(0).Ledger(t.Context(), whole))
-		must(t, err)
-		backup.Recover()
-		for end := uint64(2); end <= 3; end++ {
-			backup.Send(tallytest.Topic, "new")
-			drain(t, cluster.Client(1), tallytest.Group, end)
-			time.Sleep(2 * time.Minute)
-		}
-		c, rest := cluster.Client(0), tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: before[len(before)-1].Height + 1}
-		must(t, errorOf(collect(c.Ledger(t.Context(), whole))))
-		if entries, err := collect(c.Ledger(t.Context(), rest)); !errors.Is(err, tallylog.ErrHistoryLost) {
-			t.Errorf("it gets %d of 2 new entries, and %v", len(entries), err)
 		}
 	})
 }

@@ -121,5 +121,6 @@ func verifyUnder(cluster, latest *identity.Cluster, p *wire.EventProof, e *wire.
 	if latest.Member(event.Origin.Member) == nil {
 		return Finding{}, fmt.Errorf("its sender, member %d, was admitted after the cluster file was made", event.Origin.Member)
 	}
-	return Finding{Fingerprint: cluster.ID.String(), Event: newProvenEvent(latest, event)}, nil
+	made, _ := cluster.Opened(p.GetOpening()) // which has been verified
+	return Finding{Fingerprint: cluster.ID.String(), Event: newProvenEvent(latest, made.Era(), event)}, nil
 }

@@ -50,6 +50,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [lanes](decisions/lanes.md) | Execution assigns lanes, under a ceiling for each member |
 | [proofs](decisions/proofs.md) | Commits need vouchers, and proofs are signed answers |
 | [settling](decisions/settling.md) | Outboxes go by position, and books are fenced by epoch |
+| [ledger-positions](decisions/ledger-positions.md) | A ledger goes on from a position that names its era, and not from a height |
 | [kafka](decisions/kafka.md) | The gateway keeps no event or offset on disk |
 | [kafka-runs](decisions/kafka-runs.md) | Execution numbers Kafka's batches, and a gateway remembers nothing |
 | [kafka-refusals](decisions/kafka-refusals.md) | The gateway refuses a producer's batch where it used to guess |

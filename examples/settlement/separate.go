@@ -96,13 +96,13 @@ func finalise(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) er
 		return err
 	}
 	var failures []error
-	var heights []uint64
-	from := map[int]uint64{} // each lane's first offset whose commit is at one of those heights or later
+	var firsts []tallylog.LedgerEntry
+	from := map[int]uint64{} // each lane's first offset whose commit is in the block of one of those, or later
 	for _, o := range lanes {
 		if first, seen := from[o.Lane]; seen && first <= o.Offset || o.Lane < len(info.Lanes) && o.Offset >= info.Lanes[o.Lane].Committed {
 			continue
 		}
-		height, err := findCommit(ctx, client, info.ID, o.Lane, o.Offset, from)
+		first, err := findCommit(ctx, client, info.ID, o.Lane, o.Offset, from)
 		if err != nil {
 			failures = append(failures, fmt.Errorf("lane %d has payments staged from offset %d: %w", o.Lane, o.Offset, err))
 		}
@@ -110,15 +110,16 @@ func finalise(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) er
 			return errors.Join(failures...)
 		}
 		if o.Lane >= len(info.Lanes) { // a split has made it since, and its parent's commit must come first
-			height = 0
+			first = tallylog.LedgerEntry{}
 		}
-		heights = append(heights, height)
+		firsts = append(firsts, first)
 	}
-	if len(heights) == 0 {
+	if len(firsts) == 0 {
 		return nil
 	}
 	// One pass from the earliest commit keeps each lane's payments in order.
-	return errors.Join(append(failures, eachCommit(ctx, client, info.ID, slices.Min(heights), func(commit tallylog.LedgerEntry) error {
+	earliest := slices.MinFunc(firsts, func(a, b tallylog.LedgerEntry) int { return cmp.Compare(a.Height, b.Height) })
+	return errors.Join(append(failures, eachCommit(ctx, client, info.ID, earliest.Position, func(commit tallylog.LedgerEntry) error {
 		return resolve(ctx, db, commit)
 	}))...)
 }
@@ -198,17 +199,17 @@ func resolveDeleted(ctx context.Context, client *tallylog.Client, db *pgxpool.Po
 	return gone
 }
 
-// findCommit returns the height of an offset's commit, and notes where each lane's commits
-// begin from there on. If the ledger lacks that one, the height is 0, which stands for all that are kept.
-func findCommit(ctx context.Context, client *tallylog.Client, id uint64, lane int, offset uint64, from map[int]uint64) (uint64, error) {
-	height, missing := uint64(0), errStartedPast
+// findCommit returns an offset's commit, and notes where each lane's commits begin from its block on.
+// If the ledger lacks that one, it returns the zero entry, whose position is before all that are kept.
+func findCommit(ctx context.Context, client *tallylog.Client, id uint64, lane int, offset uint64, from map[int]uint64) (tallylog.LedgerEntry, error) {
+	found, missing := tallylog.LedgerEntry{}, errStartedPast
 	for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, GroupID: &id, Lane: &lane, Offset: &offset}) {
-		height, missing = entry.Height, err
+		found, missing = entry, err
 	}
 	if missing != nil && !isMissing(missing) {
-		return 0, missing
+		return found, missing
 	}
-	return height, cmp.Or(eachCommit(ctx, client, id, height, func(commit tallylog.LedgerEntry) error {
+	return found, cmp.Or(eachCommit(ctx, client, id, found.Position, func(commit tallylog.LedgerEntry) error {
 		if first, seen := from[commit.Lane]; !seen || commit.From < first {
 			from[commit.Lane] = commit.From
 		}
@@ -220,9 +221,9 @@ func isMissing(err error) bool {
 	return errors.Is(err, tallylog.ErrTrimmed) || errors.Is(err, tallylog.ErrLost) || errors.Is(err, errStartedPast)
 }
 
-// eachCommit visits a group's commits from a height on, in the ledger's order.
-func eachCommit(ctx context.Context, client *tallylog.Client, id, height uint64, visit func(tallylog.LedgerEntry) error) error {
-	for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, GroupID: &id, FromHeight: height}) {
+// eachCommit visits a group's commits from a position's block on, in the ledger's order.
+func eachCommit(ctx context.Context, client *tallylog.Client, id uint64, from tallylog.HistoryPosition, visit func(tallylog.LedgerEntry) error) error {
+	for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, GroupID: &id, After: from.BlockStart()}) {
 		if err == nil {
 			err = visit(entry)
 		}

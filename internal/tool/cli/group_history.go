@@ -62,6 +62,7 @@ func (h history[T]) command(a *app, name, short, example string) *cobra.Command 
 	f.Uint64Var(&filter.Worker, "worker", 0, "only this worker's `ID`")
 	f.StringVar(&filter.Member, "member", "", "only this `MEMBER`'s workers")
 	f.Var(&since, "since", "only from this "+timeUsage)
+	f.TextVar(&filter.After, "after", filter.After, "only the entries after the one with this `POSITION`, which --json gives")
 	cmd.RunE = a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
 		filter.Group, filter.Since = args[0], since.Time
 		given(cmd, "group-id", &filter.GroupID, id)

@@ -183,7 +183,7 @@ func traceEnd(ctx context.Context, c *tallylog.Client, info *tallylog.GroupInfo,
 		return traceStep{Step: "outside", Detail: "the group began after it"}, 0, err
 	}
 	step := traceStep{Time: commit.Time, Step: "committed", Worker: commit.Worker, Member: commit.Member}
-	filter.FromHeight = commit.Height
+	filter.After = commit.Position.BlockStart()
 	rejection, err := firstOf(c.Rejected(ctx, filter))
 	if rejection != nil {
 		step.Step, step.Detail = "rejected", whyRejected(*rejection)

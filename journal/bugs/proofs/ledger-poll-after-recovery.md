@@ -4,7 +4,9 @@
 
 **Cause.** A search checked for a recovery only within one call, and `FromHeight` names no era.
 
-**Fix.** A client remembers the era and height that each kind of search has reached. A `FromHeight` past an entry that it gave, and that was given up, is `ErrHistoryLost` until that search has been given an entry of the new era. So is a height that a recovered cluster has yet to reach.
+**Closed.** Entries now have [positions](../../decisions/ledger-positions.md), which replaced all that follows.
+
+**The first fix.** A client remembers the era and height that each kind of search has reached. A `FromHeight` past an entry that it gave, and that was given up, is `ErrHistoryLost` until that search has been given an entry of the new era. So is a height that a recovered cluster has yet to reach.
 
 **After a restart** the client remembers nothing, and a sound height looks just like one from the lost blocks. So it searches the heights between the recovery's cut and `FromHeight`, and refuses if it would skip an entry there. That alone would refuse each restart of a sound poller for ever. But the filter's `Since` applies to that search too, so a poller that gives its last entry's time is refused only for an entry that is later than that one, which it cannot have seen.
 
@@ -15,5 +17,3 @@ At first any earlier entry of the same search spared a height that check, so one
 **Cost.** A lock for each entry. Two pollers with the same filter on one client count as one, so only the first to read again is sure to be told. On a cluster that was ever recovered, a new client's first poll takes one more search, and a sound poller that restarts is refused unless it gives `Since`.
 
 **Found by** an independent tester of the core (a model), by reading.
-
-`TestARestartedPollerWithNoTimeIsToldOfALossThoughItsClientHasReadTheLedger` is marked for the case that is still open.
