@@ -169,6 +169,10 @@ func replace(ts *testscript.TestScript, _ bool, members []string) {
 		for server, settings := range serversOf(ts, m) {
 			signal(ts, false, []string{"TERM", "old-" + server + "-" + m})
 			ends(ts, false, []string{"0", "old-" + server + "-" + m})
+			if rules, _ := previousRules(); server == "broker" && rules < identity.FourthRules {
+				exits(ts, false, []string{"1", "tallylog", "broker", "--config", settings})
+				ts.Check(ts.Exec("tallylog", "broker", "adopt", "--config", settings))
+			}
 			start(ts, false, []string{server + "-" + m, "tallylog", server, "--config", settings})
 		}
 	}

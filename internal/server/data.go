@@ -22,7 +22,7 @@ func MarkRestored(cfg *config.Broker) error {
 		return fmt.Errorf("%s is missing or empty, so nothing was marked: restore or mount it first", cfg.Data)
 	}
 	return withData(cfg, func(dir *disk.Dir) error {
-		s, err := openData(dir, cfg, true)
+		s, err := opening(cfg, datadir.Anchor{Birth: dir.Birth}, true).Open(dir)
 		if err == nil {
 			err = s.Votes.SetMustRejoin(true)
 		}
@@ -31,6 +31,31 @@ func MarkRestored(cfg *config.Broker) error {
 		}
 		return s.Votes.AdoptMarked(dir.Birth) // or its broker would refuse what has just been trusted
 	})
+}
+
+// Adopt takes an operator's word that a stopped broker's data is as one of the first three releases left it.
+// It reports whether that was needed. No other folder is spared its mark or its check.
+func Adopt(cfg *config.Broker) (needed bool, _ error) {
+	if !config.InUse(cfg.Data) {
+		return false, fmt.Errorf("%s is missing or empty, so nothing was adopted: mount it first", cfg.Data)
+	}
+	err := withAnchor(cfg, func(dir *disk.Dir, anchor datadir.Anchor) error {
+		if datadir.IsBackup(dir) { // which to open would be to restore it
+			return nil
+		}
+		o := opening(cfg, anchor, false)
+		_, err := o.Open(dir)
+		if needed = errors.Is(err, backup.ErrUnadopted); !needed {
+			return err
+		}
+		o.Trusted = true
+		s, err := o.Open(dir)
+		if err != nil {
+			return err
+		}
+		return s.Votes.Adopt(anchor)
+	})
+	return needed, err
 }
 
 // AdoptData keeps stopped brokers' data from being marked if all of it is a copy. It is for a cluster
@@ -55,11 +80,11 @@ func AdoptData(brokers []*config.Broker) error {
 	return nil
 }
 
-func openData(dir *disk.Dir, cfg *config.Broker, trusted bool) (*datadir.Dir, error) {
+func opening(cfg *config.Broker, anchor datadir.Anchor, trusted bool) backup.Opening {
 	return backup.Opening{
 		Genesis: cfg.Genesis, Known: cfg.Chain, Notary: identity.NewNotary(cfg.Cluster, cfg.Credential.Member, cfg.Credential.Signer),
-		Birth: dir.Birth, Records: order.Certified, Trusted: trusted, Log: slog.Default(),
-	}.Open(dir)
+		Anchor: anchor, Records: order.Certified, Trusted: trusted, Log: slog.Default(),
+	}
 }
 
 type folderUse func(*disk.Dir, datadir.Anchor) error
@@ -77,17 +102,9 @@ func withAnchor(cfg *config.Broker, use folderUse) error {
 	}
 	defer func() { _ = state.Close() }()
 	return withData(cfg, func(dir *disk.Dir) error {
-		overwritten, err := dir.Overwritten()
-		if err != nil {
-			return err
-		}
-		rewritten, err := datadir.Rewritten(dir)
-		if err != nil {
-			return err
-		}
 		return use(dir, datadir.Anchor{
 			Folder: state, Name: fmt.Sprintf("voted-%x-%d", cfg.Cluster.ID[:8], cfg.Credential.Member),
-			Birth: dir.Birth, OuterBirth: state.Birth, Overwritten: overwritten, Rewritten: rewritten, Date: order.DateOf,
+			Birth: dir.Birth, OuterBirth: state.Birth,
 		})
 	})
 }
@@ -160,7 +177,7 @@ func removeAllBut(dir *disk.Dir, kept []string) error {
 // JoinData makes that of a candidate. It is marked, as an empty one is, so its broker votes only after an ordered rejoin.
 func JoinData(cfg *config.Broker) error {
 	return withData(cfg, func(dir *disk.Dir) error {
-		_, err := openData(dir, cfg, false)
+		_, err := opening(cfg, datadir.Anchor{Birth: dir.Birth}, false).Open(dir)
 		return err
 	})
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -19,13 +20,17 @@ import (
 // domainStored is for a wire.OfferedCheckpoint that a broker has written to its own folder.
 const domainStored identity.Domain = "tallylog/stored-checkpoint/1"
 
+// ErrUnadopted takes an operator's word, since the first three releases signed no checkpoint and kept no anchor.
+var ErrUnadopted = errors.New("one of the first three releases wrote the data folder last, so nothing shows whether it is old or forged: " +
+	"if it is as that release left it, run tallylog broker adopt, and if it came from a backup or snapshot that you trust, tallylog broker mark-restored")
+
 // Opening opens a broker's data folder, and believes no backup or other copy unchecked, since anyone may have had it.
 type Opening struct {
 	Genesis *identity.Cluster
 	Known   *identity.Chain
 	Notary  *identity.Notary
-	// Without Birth, only a backup's label shows a copy.
-	Birth disk.BirthOf
+	// Without its Birth, only a backup's label shows a copy. Without its Folder, no folder needs adopting.
+	Anchor datadir.Anchor
 	// Records returns the certified blocks of a vote log from a height on.
 	Records func(votes *datadir.Votes, from uint64) iter.Seq2[*wire.Agreement, error]
 	// Trusted takes what nothing proves, but never what is known to be changed.
@@ -51,9 +56,12 @@ func (o Opening) Open(folder disk.FS) (*datadir.Dir, error) {
 	if wasBackup {
 		return dir, dir.CheckPieces()
 	}
-	original := o.Birth == nil
+	if needs, err := o.needsAdoption(dir); err != nil || needs && !o.Trusted {
+		return nil, cmp.Or(err, ErrUnadopted)
+	}
+	original := o.Anchor.Birth == nil
 	if !original {
-		original, err = dir.Votes.IsOriginal(o.Birth)
+		original, err = dir.Votes.IsOriginal(o.Anchor.Birth)
 	}
 	if err != nil || original && !dir.IsUnproved() {
 		return dir, err
@@ -71,6 +79,22 @@ func (o Opening) Open(folder disk.FS) (*datadir.Dir, error) {
 		o.Log.Warn("some of the copy's history has been changed, so that is fetched again", "such as", doubt)
 	}
 	return dir, o.unlessTrusted(err)
+}
+
+// needsAdoption reports whether a release that kept no anchor may have voted from a folder last. Those knew only retired rules.
+func (o Opening) needsAdoption(dir *datadir.Dir) (bool, error) {
+	if o.Anchor.Folder == nil || !o.Genesis.Rules().Retired() {
+		return false, nil
+	}
+	if untraceable, err := dir.Votes.Untraceable(o.Anchor); err != nil || !untraceable {
+		return false, err
+	}
+	base, encoded, err := dir.LatestCheckpoint()
+	if err != nil {
+		return false, err
+	}
+	t, err := tailAfter(o.Genesis, o.Known, base, encoded)
+	return err == nil && t.ordering.Cluster().Rules().Retired(), err
 }
 
 func statementOf(c control.Checkpoint) *wire.OfferedCheckpoint {
@@ -98,10 +122,6 @@ func (o Opening) checkState(dir *datadir.Dir) (voted lost.Set, own bool, _ error
 	t, err := tailAfter(o.Genesis, chain, base, encoded)
 	if err != nil {
 		return voted, false, err
-	}
-	// The releases of those rules kept no anchor, so their originals look like copies. Nor did they sign any checkpoint.
-	if max(o.Genesis.Rules(), t.ordering.Cluster().Rules()).Retired() {
-		return voted, true, nil
 	}
 	var records []*wire.Agreement
 	decided := map[uint64][]*wire.Agreement{}

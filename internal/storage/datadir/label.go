@@ -97,9 +97,6 @@ func labelOf(folder disk.FS) (_ Label, readable bool) {
 	return parseLabel(data)
 }
 
-// Rewritten reports whether a folder's label was written over, which no release does.
-func Rewritten(folder *disk.Dir) (bool, error) { return folder.Rewritten(labelName) }
-
 // IsStore reports whether the folder is a store's.
 func (l Label) IsStore() bool { return l.Format == StoreFormat }
 

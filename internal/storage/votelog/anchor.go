@@ -26,12 +26,6 @@ type Anchor struct {
 	Name   string
 	// Birth and OuterBirth are disk.Dir.Birth, for the log's folder and for Folder.
 	Birth, OuterBirth func(name string) (uint64, error)
-	// Overwritten is what disk.Dir.Overwritten said of the log's folder before Open.
-	Overwritten []string
-	// Rewritten says that a file of the folder which is never written twice has been, as by a restore in place that keeps no times.
-	Rewritten bool
-	// Date, if set, returns a calendar time before which a record cannot have been written, or 0.
-	Date func(Record) int64
 }
 
 type anchored struct {
@@ -91,25 +85,17 @@ func readAnchor(folder disk.FS, name string) (anchorFile, error) {
 }
 
 // Anchor marks the log if it may be an old copy, and then says why. Call it once, straight after Open.
-// A log that has never been anchored is trusted, unless the outer file knows of a later one or it is a copy.
+// A log that has never been anchored is trusted only if it has no votes, and the outer file knows of none.
 func (l *Log) Anchor(a Anchor) (suspicion string, err error) {
 	t, err := l.examine(a)
 	if err != nil {
 		return "", err
 	}
 	inner, outer := t.inner, t.outer
-	switch {
-	case l.MustRejoin():
-	case inner.damaged || outer.damaged:
-		suspicion = "a file that says how far the broker has voted is damaged"
-	case outer.found && (outer.generation != inner.generation || outer.next > l.opened), t.outerBorn.past(l.opened):
-		suspicion = "the broker has voted since this data folder was as it is now"
-	case t.copied:
-		suspicion = "the data folder is a copy, or its file system can no longer show that it is not"
-	case t.outerCopied:
-		suspicion = "the state folder is a copy, or its file system can no longer show that it is not"
-	case inner.found && !outer.found:
-		suspicion = "the file that says how far the broker has voted is missing"
+	if !l.MustRejoin() {
+		if suspicion = l.suspicion(t); suspicion == "" && t.unnoted && !inner.found {
+			suspicion = "neither folder says how far the broker has voted"
+		}
 	}
 	if err := l.SetMustRejoin(l.MustRejoin() || suspicion != ""); err != nil {
 		return "", err

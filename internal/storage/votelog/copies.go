@@ -2,7 +2,6 @@ package votelog
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
@@ -12,19 +11,19 @@ type traces struct {
 	inner, outer        anchorFile
 	outerBorn           born
 	copied, outerCopied bool
-	// judged is false if nothing could have shown that the log is a copy.
-	judged bool
+	// unnoted says that the log has votes of which the outer file knows nothing, as after a release that kept none.
+	unnoted bool
 }
 
 func (l *Log) examine(a Anchor) (t traces, err error) {
-	var errs [6]error
+	var errs [5]error
 	var born born
 	t.inner, errs[0] = readAnchor(l.fs, anchorName)
 	t.outer, errs[1] = readAnchor(a.Folder, a.Name)
 	born, errs[2] = readBorn(l.fs, innerBorn, a.Birth)
 	t.outerBorn, errs[3] = readBorn(a.Folder, a.outerBorn(), a.OuterBirth)
 	t.outerCopied = t.outer.birth != 0 && !t.outerBorn.is(t.outer.birth)
-	t.copied, t.judged = t.inner.found && !born.is(t.inner.birth), t.inner.found
+	t.copied = t.inner.found && !born.is(t.inner.birth)
 
 	// An earlier release keeps no anchor up, so a restore after it has run may replace nothing but the log's own files.
 	if tail, ok := l.series.Find(t.outer.tail); ok {
@@ -32,40 +31,32 @@ func (l *Log) examine(a Anchor) (t traces, err error) {
 		birth, errs[4] = a.Birth(tail.Name())
 		t.copied = t.copied || birth != t.outer.tailBirth
 	}
-	// A crash leaves the outer file one frame behind at most. More are an earlier release's.
-	if !t.inner.found || t.outer.found && l.opened > t.outer.next+1 {
-		var birth, date int64
-		birth, date, errs[5] = l.dateLastFile(a)
-		// A change of owner looks the same, and costs a rejoin. An empty log is spared that, since peers must enrol it.
-		tail, _, top := l.survey()
-		overwritten := top > 0 && (a.Rewritten || slices.Contains(a.Overwritten, tail.Name()))
-		t.copied, t.judged = t.copied || overwritten || birth > date, t.judged || birth > 0
-	}
+	_, _, top := l.survey()
+	t.unnoted = top > 0 && (!t.outer.found || l.opened > t.outer.next+1) // a crash leaves it one frame behind at most
 	return t, errors.Join(errs[:]...)
 }
 
-// dateLastFile returns when the file with the last records was made, and when they were, or zeros if it cannot tell.
-// Only a copy is made after its records.
-func (l *Log) dateLastFile(a Anchor) (birth, date int64, err error) {
-	_, _, top := l.survey()
-	if a.Date == nil || top == 0 {
-		return 0, 0, nil
+// suspicion says what shows that the log may be old, if anything does.
+func (l *Log) suspicion(t traces) string {
+	switch inner, outer := t.inner, t.outer; {
+	case inner.damaged || outer.damaged:
+		return "a file that says how far the broker has voted is damaged"
+	case outer.found && (outer.generation != inner.generation || outer.next > l.opened), t.outerBorn.past(l.opened):
+		return "the broker has voted since this data folder was as it is now"
+	case t.copied:
+		return "the data folder is a copy, or its file system can no longer show that it is not"
+	case t.outerCopied:
+		return "the state folder is a copy, or its file system can no longer show that it is not"
+	case inner.found && !outer.found:
+		return "the file that says how far the broker has voted is missing"
 	}
-	var latest Record
-	for r, err := range l.Scan(top - 1) {
-		if err != nil {
-			return 0, 0, err
-		}
-		if d := a.Date(r); d > date {
-			latest, date = r, d
-		}
-	}
-	i := slices.IndexFunc(l.files, func(f file) bool { return f.topHeight >= latest.Height })
-	made, err := a.Birth(l.files[i].Name())
-	if date == 0 || made&(disk.BirthByInode|disk.BirthUnknown) != 0 {
-		return 0, 0, err
-	}
-	return int64(made), date, err
+	return ""
+}
+
+// Untraceable reports whether the log has votes that no anchor followed, and no sign of being old. Only its operator can tell whether it is.
+func (l *Log) Untraceable(a Anchor) (bool, error) {
+	t, err := l.examine(a)
+	return t.unnoted && !l.MustRejoin() && l.suspicion(t) == "", err
 }
 
 // examineClosed changes nothing.
@@ -89,7 +80,7 @@ func examineClosed(folder disk.FS, a Anchor) (*Log, traces, error) {
 // IsOriginal reports whether a closed log is known to have the very files that it wrote.
 func IsOriginal(folder disk.FS, a Anchor) (bool, error) {
 	_, t, err := examineClosed(folder, a)
-	return t.judged && !t.inner.damaged && !t.copied && !t.outerCopied, err
+	return t.inner.found && !t.inner.damaged && !t.copied && !t.outerCopied, err
 }
 
 // IsOriginal reports whether the log's folder is the one in which it was last anchored. It may yet be an old snapshot of that.
@@ -115,8 +106,22 @@ func Adopt(folder disk.FS, a Anchor) error {
 	if err != nil || t.inner.damaged || t.outer.damaged || t.inner.found && !t.outer.found {
 		return err
 	}
-	if err = (anchorFile{generation: t.outer.generation, next: max(t.outer.next, l.next)}).write(a.Folder, a.Name); err == nil {
-		err = writeInner(folder, t.inner.generation, a.Birth)
+	return unlessPassing(l.adopt(a, t))
+}
+
+// Adopt takes an operator's word that an Untraceable log has all its votes.
+func (l *Log) Adopt(a Anchor) error {
+	t, err := l.examine(a)
+	if err != nil {
+		return err
 	}
-	return unlessPassing(err)
+	return l.adopt(a, t)
+}
+
+// adopt writes the outer file first. A crash after the inner one alone would mark the log.
+func (l *Log) adopt(a Anchor, t traces) error {
+	if err := (anchorFile{generation: t.outer.generation, next: max(t.outer.next, l.next)}).write(a.Folder, a.Name); err != nil {
+		return err
+	}
+	return writeInner(l.fs, t.inner.generation, a.Birth)
 }

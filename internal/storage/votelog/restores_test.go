@@ -1,6 +1,7 @@
 package votelog
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // onMachine has a member's folder on the real file system, with its data inside.
@@ -37,17 +37,24 @@ func (m onMachine) open(use func(*disk.Dir, Anchor)) {
 	state, err := disk.ShareDir(m.root + "/member")
 	must(m.t, err)
 	defer func() { must(m.t, data.Close()); must(m.t, state.Close()) }()
-	overwritten, err := data.Overwritten()
-	must(m.t, err)
-	rewritten, err := data.Rewritten("label")
-	must(m.t, err)
-	use(data, Anchor{
-		Folder: state, Name: "voted", Birth: data.Birth, OuterBirth: state.Birth, Overwritten: overwritten, Rewritten: rewritten,
-		Date: func(r Record) int64 { return int64(le.Uint64(r.Data)) },
-	})
+	use(data, Anchor{Folder: state, Name: "voted", Birth: data.Birth, OuterBirth: state.Birth})
 }
 
-// run starts the log, as an earlier release would unless it is anchored, and votes once. Each vote is dated by now.
+// untraceable reports whether a broker would ask its operator.
+func (m onMachine) untraceable() (is bool) {
+	m.open(func(data *disk.Dir, a Anchor) {
+		var err error
+		is, err = open(m.t, data).Untraceable(a)
+		must(m.t, err)
+	})
+	return is
+}
+
+func (m onMachine) adopt() {
+	m.open(func(data *disk.Dir, a Anchor) { must(m.t, open(m.t, data).Adopt(a)) })
+}
+
+// run starts the log, as an earlier release would unless it is anchored, and votes once.
 func (m onMachine) run(anchored bool) (marked bool) {
 	m.open(func(data *disk.Dir, a Anchor) {
 		l := open(m.t, data)
@@ -55,7 +62,7 @@ func (m onMachine) run(anchored bool) (marked bool) {
 			_, err := l.Anchor(a)
 			must(m.t, err)
 		}
-		must(m.t, l.Append([]Record{{Height: 1, Data: le.AppendUint64(nil, uint64(time.Now().UnixNano()))}}))
+		must(m.t, l.Append(vote(1, 20)))
 		marked = l.MustRejoin()
 	})
 	time.Sleep(20 * time.Millisecond) // files are dated by a coarse clock
@@ -88,16 +95,6 @@ func TestBothFoldersRestoredOverTheOldFilesAreMarked(t *testing.T) {
 	}
 }
 
-func TestAFolderOfAnEarlierReleaseIsMarkedOnlyIfItIsACopy(t *testing.T) {
-	for script, copied := range map[string]bool{"mv member m; mv m member": false, "cp -R member m; rm -r member; mv m member": true} {
-		m := newMachine(t)
-		m.run(false)
-		if m.sh(script); m.run(true) != copied {
-			t.Errorf("after %q, marked: %v", script, !copied)
-		}
-	}
-}
-
 func TestAnOldLogIsMarkedThoughItsStateFolderNeverHadRoom(t *testing.T) {
 	a := newAnchored(t, 1)
 	a.state.SetCapacity(1)
@@ -112,61 +109,66 @@ func TestAnOldLogIsMarkedThoughItsStateFolderNeverHadRoom(t *testing.T) {
 // These restore the vote log's own files and no others, as rsync does if nothing else has changed.
 const (
 	replaceVotes   = `for f in backup/data/votes-*; do rm "member/${f#backup/}"; cp -p "$f" member/data; done`
-	overwriteVotes = `sleep 1.1; cp -p backup/data/votes-* member/data`
+	overwriteVotes = `cp -p backup/data/votes-* member/data`
 )
 
-func TestARestoreAfterAnEarlierReleaseHasRunIsMarked(t *testing.T) {
-	for name, c := range map[string]struct {
-		upgraded  bool // before the backup, which an earlier release then writes if wentBack is set
-		wentBack  bool
-		upgrading bool // the run after the backup is this release's
-		restore   string
-		marked    bool
-	}{
-		"gone back, and no restore":                 {true, true, false, "true", false},
-		"a change of mode, and no earlier release":  {true, false, true, "sleep 1.1; chmod -R g+r member", false},
-		"gone back, all overwritten, no times kept": {true, true, false, "sleep 1.1; cp -R backup/. member", true},
-		"gone back, and a change of mode":           {true, true, false, "sleep 1.1; chmod -R g+r member", true},
-		"gone back, files replaced":                 {true, true, false, replaceVotes, true},
-		"gone back, files overwritten":              {true, true, false, overwriteVotes, true},
-		"gone back after the backup":                {true, false, false, replaceVotes, true},
-		"upgraded after the backup":                 {false, true, true, overwriteVotes + "; rm member/voted* member/data/anchor member/data/born*", true},
+// Harmless and harmful histories leave the same files, so none passes without its operator's word.
+func TestALogThatAReleaseWithoutAnchorsWroteLastIsUntraceableUntilItIsAdopted(t *testing.T) {
+	for name, script := range map[string]string{
+		"left alone":                     "true",
+		"moved":                          "mv member m; mv m member",
+		"copied":                         "cp -R member m; rm -r member; mv m member",
+		"given a mode":                   "chmod -R g+r member",
+		"given hard links":               "mkdir links; ln member/data/* links",
+		"its votes replaced":             replaceVotes,
+		"its votes overwritten":          overwriteVotes,
+		"all overwritten":                "cp -Rp backup/. member",
+		"all overwritten, no times kept": "cp -R backup/. member",
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			m := newMachine(t)
-			if c.upgraded {
-				m.run(true)
-			}
-			if c.wentBack {
+		for _, wentBack := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", went back: ", wentBack), func(t *testing.T) {
+				t.Parallel()
+				m := newMachine(t)
+				m.run(wentBack)
 				m.run(false)
-			}
-			m.sh("cp -Rp member backup")
-			m.run(c.upgrading)
-			if m.sh(c.restore); m.run(true) != c.marked {
-				t.Errorf("marked: %v", !c.marked)
-			}
-			if m.sh("rm -f member/data/" + MarkName); m.run(true) {
-				t.Error("marked at the next start")
-			}
-		})
+				m.run(false)
+				m.sh("cp -Rp member backup")
+				m.run(false)
+				m.sh(script)
+				// Where there were anchors, new files show a restore.
+				shown := wentBack && (name == "copied" || script == replaceVotes)
+				if m.untraceable() == shown {
+					t.Fatalf("untraceable: %v", shown)
+				} else if !shown {
+					m.adopt()
+				}
+				if m.run(true) != shown || m.untraceable() {
+					t.Errorf("marked: %v", !shown)
+				}
+			})
+		}
 	}
 }
 
-// Every file keeps its birth and has its times set, which is all that a change of the folder's owner leaves too.
-func TestEveryFileOverwrittenAfterAnEarlierReleaseHasRunIsMarked(t *testing.T) {
-	t.Parallel()
+func TestALogWithVotesAndNoAnchorIsMarkedUnlessItIsAdopted(t *testing.T) {
 	m := newMachine(t)
-	m.run(false)
-	m.sh("cp -Rp member backup")
-	m.run(false)
-	if m.sh("sleep 1.1; cp -Rp backup/. member"); !m.run(true) {
+	m.run(true)
+	if m.sh("rm member/voted* member/data/anchor member/data/born*"); !m.run(true) {
 		t.Error("not marked")
 	}
 }
 
-// A member can go back only to the fourth release, which keeps the anchor up. After one that does not, the anchors
-// and the log agree, as at each start of a container that sets its files' owner, and the operator must mark the folder.
+func TestAnAnchoredLogNeedsNoWordAndNoMarkForItsFilesTimes(t *testing.T) {
+	for _, script := range []string{"chmod -R g+r member", "mkdir links; ln member/data/* links", "touch member/data/*", "cp -Rp member backup; cp -R backup/. member"} {
+		m := newMachine(t)
+		m.run(true)
+		if m.sh(script); m.untraceable() || m.run(true) {
+			t.Errorf("%q counts against it", script)
+		}
+	}
+}
+
+// The releases from the fourth on keep the anchor up.
 func TestThisReleasesBackupOverwritingTheLastReleasesVotesIsMarked(t *testing.T) {
 	t.Parallel()
 	m := newMachine(t)
@@ -202,7 +204,7 @@ func TestAnAdoptedCopyIsNotMarked(t *testing.T) {
 				}
 			})
 		}
-		wantOriginal(true)
+		wantOriginal(anchored)
 		m.sh("cp -Rp member m; rm -r member; mv m member")
 		wantOriginal(false)
 		if m.open(func(data *disk.Dir, a Anchor) { must(t, Adopt(data, a)) }); m.run(true) {
@@ -217,17 +219,5 @@ func TestANewLogIsNotMarkedForAChangeOfOwner(t *testing.T) {
 	m := newMachine(t)
 	if m.sh("sleep 1.1; chmod -R g+r member"); m.run(true) {
 		t.Error("marked")
-	}
-}
-
-// The anchors and the log agree, and only the files' times of change are new, as at each start of a container that sets their owner.
-func TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked(t *testing.T) {
-	known.Bug(t)
-	m := newMachine(t)
-	m.run(true)
-	m.sh("cp -Rp member backup")
-	m.run(false)
-	if m.sh("sleep 1.1; cp -Rp backup/. member"); !m.run(true) {
-		t.Error("not marked")
 	}
 }

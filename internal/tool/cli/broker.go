@@ -46,7 +46,7 @@ On SIGINT or SIGTERM it hands over leadership, and then stops. It serves /metric
 		go gc.CalmMonitor(ctx)
 		return runServer(tie(ctx), a, server.RunBroker, cfg, cfg.AuditLog)
 	})
-	cmd.AddCommand(a.brokerSafeToStop(), a.brokerMarkRestored())
+	cmd.AddCommand(a.brokerSafeToStop(), a.brokerMarkRestored(), a.brokerAdopt())
 	return cmd
 }
 
@@ -73,6 +73,26 @@ until the other brokers have ordered its return and it has caught up.`,
 			return err
 		}
 		return a.report("marked", cfg.Data)
+	})
+}
+
+func (a *app) brokerAdopt() *cobra.Command {
+	return withSettings(a, &cobra.Command{
+		Use:   "adopt --config FILE",
+		Short: "Vouch once for a data folder that one of the first three releases wrote last",
+		Long: `Vouch once for a data folder that one of the first three releases wrote last, before the broker starts on it.
+
+Those left nothing that tells their folders from old or forged copies. Adopt one only if it is as the
+broker left it when it last stopped. For one from a backup or snapshot, use mark-restored.`,
+		Example: "  tallylog broker adopt --config bank-a/broker.toml",
+	}, "broker", config.LoadBroker, func(_ context.Context, cfg *config.Broker) error {
+		needed, err := server.Adopt(cfg)
+		if err != nil {
+			return err
+		} else if !needed {
+			return a.report("needless", cfg.Data)
+		}
+		return a.report("adopted", cfg.Data)
 	})
 }
 

@@ -22,7 +22,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -215,7 +214,7 @@ func TestAForgedChapterBehindAGapIsFetchedAgainOnceThatIsFilled(t *testing.T) {
 func (s *stopped) openCopy(folder disk.FS) (*datadir.Dir, error) {
 	return taking.Opening{
 		Genesis: s.Keys.Cluster, Known: identity.NewChain(s.Keys.Cluster), Notary: s.Keys.Notary(0), Records: order.Certified,
-		Birth: func(string) (uint64, error) { return 1, nil }, Log: slog.New(slog.DiscardHandler),
+		Anchor: datadir.Anchor{Birth: func(string) (uint64, error) { return 1, nil }}, Log: slog.New(slog.DiscardHandler),
 	}.Open(folder)
 }
 
@@ -281,7 +280,6 @@ func TestHistoryBehindAGapInACopyAnswersNobodyUntilItIsProved(t *testing.T) {
 
 // Those releases signed no checkpoint and kept no anchor, so their originals look like copies.
 func TestACopyThatPosesAsAFolderOfTheThirdRulesIsCheckedToo(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	s := start(t, uint32(identity.ThirdRules))
 	s.RunFor(3 * time.Minute)
