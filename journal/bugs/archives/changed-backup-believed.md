@@ -32,4 +32,4 @@ This is row A2 of the list of known faults.
 
 That let forged files hide behind a gap until it was filled. They now stay on the disk, and count as present, but answer no reader. Once a proved file or a vote of loss names the topmost, the broker goes down the chain, and makes a gap of any that it contradicts. `TestHistoryBehindAGapInACopyAnswersNobodyUntilItIsProved` fails without this. The cost is that a copied broker serves nothing older than such a gap, in any topic, until that is filled or voted lost.
 
-**A third.** The script `previous-retired` found that a folder of the first three releases could be refused at its upgrade. Those have no anchor, and so counted as copies. A checkpoint from before the fourth rules is now believed, if the cluster was founded before them too. In such a cluster, a forged folder can pose as one. **That is open,** and `TestACopyThatPosesAsAFolderOfTheThirdRulesIsCheckedToo` is marked. Checking those folders like any other was the attempt that failed. Asking peers for the checkpoint's hash before serving was not tried.
+**A third.** The script `previous-retired` found that a folder of the first three releases could be refused at its upgrade. Those have no anchor, and so counted as copies. A checkpoint from before the fourth rules is now believed, if the cluster was founded before them too. In such a cluster, a forged folder can pose as one. Checking those folders like any other was the attempt that failed. [An adoption](../recovery/folder-poses-as-early.md) has since taken that exception's place.

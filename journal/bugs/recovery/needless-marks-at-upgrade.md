@@ -18,3 +18,5 @@ Only the first three releases kept no anchor, so an upgrade from the fourth meet
 **Tests.** `TestAHarmlessHistoryMarksOnlyAFolderWithoutAnAnchorAndOnlyOnce` plays both histories, and checks the bound.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+**Later.** Files' times no longer count. [The operator says](folder-poses-as-early.md) which history it was.

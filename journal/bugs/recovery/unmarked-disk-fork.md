@@ -48,6 +48,8 @@ The tests of released folders unpack copies, and so adopt them as `dev` does. Re
 
 ## What is open beside an earlier release
 
+The three rules above that go by files' times have since given way to [the operator's word](folder-poses-as-early.md), and their tests with them. This section is as it was before.
+
 An earlier release keeps no outer file. If only it cast the lost votes, or its backup comes back and the outer file is lost, only the log's own files can tell. These restores leave them just as a harmless event does:
 
 | The restore | Leaves the same as | So to mark it would mark |
