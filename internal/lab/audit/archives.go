@@ -40,7 +40,7 @@ func (e *errand) keepArchives(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	e.begin(ctx, e.hire("settling", 1), user.work)
+	e.employ(ctx, e.hire("settling", 1))
 	stopSending := meanwhile(ctx, func(context.Context) { _ = o.send(ctx, 50, 100) }) // the record tells
 	defer stopSending()
 	archivers := []struct {

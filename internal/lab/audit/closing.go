@@ -49,7 +49,7 @@ func (e *errand) closeDay(ctx context.Context) error {
 	o.rows = func(_ *rand.Rand, id string) []tallylog.Event {
 		return []tallylog.Event{stamped(e.topic, []byte(cmp.Or(key, id)), invoice(id, items))}
 	}
-	e.begin(ctx, e.hire("clerk", 0), user.work)
+	e.employ(ctx, e.hire("clerk", 0))
 	makeOwn := func(group string, flags ...string) step {
 		create := func(args ...string) error {
 			_ = e.tallylog(append(args, flags...)...) // its description tells

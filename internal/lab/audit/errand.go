@@ -19,6 +19,8 @@ type errand struct {
 	diary
 	clients []*tallylog.Client
 	working sync.WaitGroup
+	// dismissals each stop one worker, and wait for it.
+	dismissals []func()
 }
 
 func asErrand(o Operation, do func(*errand, context.Context) error) func(*run, context.Context) error {
@@ -66,9 +68,24 @@ func (e *errand) hire(name string, member int, options ...tallylog.Option) user 
 	return u
 }
 
-// begin runs a user's work or read until it ends or the errand does.
-func (e *errand) begin(ctx context.Context, u user, do func(user, context.Context) error) {
-	e.working.Go(func() { u.noteEnd(ctx, do(u, ctx)) })
+// begin runs a user's work or read until it ends or the errand does. The channel is closed then.
+func (e *errand) begin(ctx context.Context, u user, do func(user, context.Context) error) <-chan struct{} {
+	ended := make(chan struct{})
+	e.working.Go(func() {
+		defer close(ended)
+		u.noteEnd(ctx, do(u, ctx))
+	})
+	return ended
+}
+
+// employ begins a user's work, which ends before the group's history is read.
+func (e *errand) employ(ctx context.Context, u user) {
+	ctx, stop := context.WithCancel(ctx)
+	ended := e.begin(ctx, u, user.work)
+	e.dismissals = append(e.dismissals, func() {
+		stop()
+		<-ended
+	})
 }
 
 // outbox is one session of a producer whose rows are numbered from 1.
@@ -134,8 +151,11 @@ func (e *errand) noteLog(ctx context.Context, client *tallylog.Client, sums func
 	return nil
 }
 
-// noteAll notes the topic's log and the group's history.
+// noteAll stops the workers, so that they are granted nothing later, and then notes the topic's log and the group's history.
 func (e *errand) noteAll(ctx context.Context, client *tallylog.Client, sums func([]tallylog.Record) []Event) error {
+	for _, dismiss := range e.dismissals {
+		dismiss()
+	}
 	history, err := obtain(ctx, "the group's history", func(ctx context.Context) (Entry, error) { return historyOf(ctx, client, e.topic) })
 	if err != nil {
 		return err

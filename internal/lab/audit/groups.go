@@ -29,15 +29,16 @@ func tenureOf(f tallylog.Fence) tenure { return tenure{f.Lane, f.Epoch} }
 // epochsFollow: each epoch is the last plus one, but for a lane's first after a recovery, which jumps.
 func (j *judge) epochsFollow() {
 	last := map[int]tallylog.LaneMove{}
-	var recovered uint64 // the height of the latest recovery
+	var recovered uint64     // the height of the latest recovery
+	ahead := j.of[Recovered] // those that no move has yet followed
 	for _, m := range j.history.Moves {
-		if m.Cause == tallylog.CauseRecovery {
-			j.require(len(j.of[Recovered]) > 0, "lane %d moved for a recovery that was never made", m.Lane)
-			recovered = m.Height
+		// A group that has no owner at a recovery has no move for it. The cluster was stopped for longestFault before.
+		for len(ahead) > 0 && m.Time.UnixNano() > ahead[0].Began+int64(longestFault) {
+			recovered, ahead = m.Height, ahead[1:]
 		}
-		// A group with no owner then has no such move. The cluster was stopped for longestFault before.
-		if made := j.of[Recovered]; recovered == 0 && len(made) > 0 && m.Time.UnixNano() > made[0].Began+int64(longestFault) {
-			recovered = m.Height
+		if m.Cause == tallylog.CauseRecovery && m.Height != recovered {
+			j.require(len(j.of[Recovered]) > 0, "lane %d moved for a recovery that was never made", m.Lane)
+			recovered, ahead = m.Height, ahead[min(1, len(ahead)):]
 		}
 		if m.Worker == 0 {
 			continue

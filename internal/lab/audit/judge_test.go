@@ -365,6 +365,37 @@ func TestEpochsMustJumpAtARecoveryThatFoundNoOwner(t *testing.T) {
 	}
 }
 
+func TestEpochsJumpOnceAtEachRecoveryWhetherOrNotItFoundAnOwner(t *testing.T) {
+	const far = 1 << 40
+	grant := func(minute time.Duration, epoch uint64) tallylog.LaneMove {
+		m := tallylog.LaneMove{HistoryEntry: at(uint64(minute), 0, epoch, 1)}
+		m.Time = m.Time.Add(minute * time.Minute)
+		return m
+	}
+	ended := grant(2, 1)
+	ended.Worker, ended.Cause = 0, tallylog.CauseRecovery
+	for name, c := range map[string]struct {
+		later []tallylog.LaneMove
+		sound bool
+	}{
+		"only the first found one": {[]tallylog.LaneMove{ended, grant(3, far), grant(4, far+1), grant(6, 2*far)}, true},
+		"neither did":              {[]tallylog.LaneMove{grant(3, far), grant(6, 2*far), grant(7, 2*far+1)}, true},
+		"no grant came between":    {[]tallylog.LaneMove{grant(6, 2*far), grant(7, 2*far+1)}, true},
+		"no jump at the second":    {[]tallylog.LaneMove{ended, grant(3, far), grant(6, far+1)}, false},
+		"a jump between them":      {[]tallylog.LaneMove{ended, grant(3, far), grant(4, 2*far), grant(6, 3*far)}, false},
+		"a jump after both":        {[]tallylog.LaneMove{grant(3, far), grant(6, 2*far), grant(7, 3*far)}, false},
+	} {
+		j := index([]Entry{
+			{Kind: Recovered, Began: int64(2 * time.Minute)}, {Kind: Recovered, Began: int64(5 * time.Minute)},
+			{Kind: History, Moves: append([]tallylog.LaneMove{grant(1, 1)}, c.later...)},
+		})
+		j.verdict = &Verdict{}
+		if j.epochsFollow(); (j.verdict.Violations == nil) != c.sound {
+			t.Errorf("%s: %v", name, j.verdict.Violations)
+		}
+	}
+}
+
 func TestOperationsThatCannotBePlayedAreRefused(t *testing.T) {
 	for names, valid := range map[string]bool{
 		"recovery,revocation,upgrade,remake,retention": true, "party": false, "remake,remake": false, "remake,upgrade": true, "retention,upgrade": true, "recovery,loss": false,

@@ -24,7 +24,7 @@ func (e *errand) searchLedgers(ctx context.Context) error {
 		return err
 	}
 	admin := e.dial(clusterDir(e.Dir).Profile())
-	e.begin(ctx, u, user.work)
+	e.employ(ctx, u)
 	if err := errors.Join(o.send(ctx, rowsEachTime, 0), e.awaitCommitted(ctx, admin, e.topic), e.noteAll(ctx, admin, received)); err != nil {
 		return err
 	}

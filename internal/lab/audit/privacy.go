@@ -169,7 +169,7 @@ func (e *errand) changeReaders(ctx context.Context) error {
 	var last user
 	for _, m := range []int{newcomer, steady} {
 		last = e.hire(devnet.MemberName(m), m)
-		e.begin(ctx, last, user.work)
+		e.employ(ctx, last)
 		if err := await(ctx, last.who+" to be granted a lane", func(context.Context) bool {
 			return m == steady || e.hasNoted(func(n Entry) bool { return n.Who == last.who && n.Kind == Granted })
 		}); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,7 +48,7 @@ func (e *errand) loseHistory(ctx context.Context, back wayBack) error {
 		busy, unopened := users[0].openOutbox(ctx)
 		idle, err := users[1].openOutbox(ctx)
 		outboxes = []*outbox{busy, idle}
-		e.begin(ctx, users[2], user.work)
+		e.employ(ctx, users[2])
 		return errors.Join(unopened, err)
 	}
 	flow := func(ctx context.Context) error {
@@ -214,8 +215,7 @@ func (r *run) loseAndRecover(ctx context.Context) error {
 
 // recoverFrom brings back a cluster that has been stopped since some brokers lost their disks.
 func (r *run) recoverFrom(ctx context.Context, lost []*node, began int64) error {
-	pause(ctx, longestFault)
-	status, err := obtain(ctx, "the status", r.client.Status)
+	status, err := r.statusOnceStarted(ctx)
 	if err != nil {
 		return err
 	}
@@ -234,6 +234,25 @@ func (r *run) recoverFrom(ctx context.Context, lost []*node, began int64) error 
 	}
 	r.note(Entry{Kind: Recovered, Began: began, Brokers: indexes(lost), Status: &status})
 	return nil
+}
+
+// statusOnceStarted gives the brokers longestFault to find what they have lost, from when all listen. One
+// that its own stores lie to may have stopped.
+func (r *run) statusOnceStarted(ctx context.Context) (tallylog.Status, error) {
+	if err := awaitListening(ctx, slices.DeleteFunc(slices.Clone(r.nodes[broker]), (*node).misled)); err != nil {
+		return tallylog.Status{}, err
+	}
+	pause(ctx, longestFault)
+	return obtain(ctx, "the status", r.client.Status)
+}
+
+func awaitListening(ctx context.Context, servers []*node) error {
+	return each(servers, func(n *node) error {
+		return await(ctx, n.name()+" to listen", func(ctx context.Context) bool {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.address)
+			return err == nil && conn.Close() == nil
+		})
+	})
 }
 
 // recoveryIsCalledFor: with more than f disks lost, the status asks for a recovery, and appends are acknowledged

@@ -59,7 +59,7 @@ func (e *errand) useNarrowLinks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	e.begin(ctx, e.hire("receiver", 1, overLinkOf(10*megabit)), user.work)
+	e.employ(ctx, e.hire("receiver", 1, overLinkOf(10*megabit)))
 	_ = o.send(ctx, largeEvents, 1000<<10) // the record tells
 	_ = e.awaitCommitted(ctx, e.client, e.topic)
 	return e.noteAll(ctx, e.client, received)
@@ -86,7 +86,7 @@ func (e *errand) slowWorker(ctx context.Context) error {
 		if i == 0 {
 			u.perEvent = 3 * colleagues * time.Second / rate
 		}
-		e.begin(ctx, u, user.work)
+		e.employ(ctx, u)
 	}
 	began := time.Now()
 	stopSending := meanwhile(ctx, func(context.Context) { _ = o.send(ctx, int(time.Since(began)*rate/time.Second)-int(o.number), 0) }) // the record tells

@@ -42,9 +42,9 @@ func (e *errand) splitTopic(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for member, do := range []func(user, context.Context) error{user.work, user.work, user.read} {
-		e.begin(ctx, e.hire("splitting-"+strconv.Itoa(member), member), do)
-	}
+	e.employ(ctx, e.hire("splitting-0", 0))
+	e.employ(ctx, e.hire("splitting-1", 1))
+	e.begin(ctx, e.hire("splitting-2", 2), user.read)
 	stopSending := meanwhile(ctx, func(context.Context) { _ = o.send(ctx, 100, 0) }) // the record tells
 	look := func(paused ...int) step {
 		return func(ctx context.Context) error {
@@ -125,9 +125,7 @@ func (e *errand) changeUnderKafka(ctx context.Context) (err error) {
 		return err
 	}
 	defer client.Close()
-	working, stopWorking := context.WithCancel(ctx)
-	defer stopWorking()
-	e.begin(working, u, user.work)
+	e.employ(ctx, u)
 	e.note(Entry{Kind: Halted}) // which says that lanes have children
 	var number uint64
 	send := func() error {
@@ -160,8 +158,6 @@ func (e *errand) changeUnderKafka(ctx context.Context) (err error) {
 	}
 	e.expect(stored == number, "each acknowledged Kafka record is stored", stored, " of ", number)
 	err = cmp.Or(err, e.awaitCommitted(ctx, u.client, e.topic))
-	stopWorking()
-	e.working.Wait()
 	if err := cmp.Or(err, e.noteAll(ctx, u.client, received), e.loseAndRecover(ctx)); err != nil {
 		return err
 	}
