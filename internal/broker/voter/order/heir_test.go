@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -46,17 +47,32 @@ func TestALeaderOnACrowdedMachineResigns(t *testing.T) {
 	c.start(c.brokers...)
 	c.awaitProgress(3*time.Second, c.brokers...)
 	c.load(47 * time.Millisecond)
-	stutter := func(until time.Duration) {
-		for c.Elapsed() < until {
-			c.brokers[0].process.Freeze()
-			c.RunFor(30 * time.Millisecond)
-			c.brokers[0].process.Thaw()
-			c.RunFor(23 * time.Millisecond)
-		}
-	}
-	stutter(3 * time.Second)
+	c.stutter(c.brokers[0].process, 3*time.Second)
 	c.wantTerm(c.brokers[1], 1)
-	stutter(70 * time.Second)
+	c.stutter(c.brokers[0].process, 70*time.Second)
+	c.wantTerm(c.brokers[1], 1)
+}
+
+func (c *cluster) stutter(p *simhost.Process, until time.Duration) {
+	for c.Elapsed() < until {
+		p.Freeze()
+		c.RunFor(30 * time.Millisecond)
+		p.Thaw()
+		c.RunFor(23 * time.Millisecond)
+	}
+}
+
+func TestALeaderOnACrowdedMachineResignsThoughTheOthersAreALittleLate(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	c := newCluster(t, 7, 1)
+	for _, b := range c.brokers {
+		b.TimerLag = 3 * time.Millisecond
+	}
+	c.start(c.brokers...)
+	c.awaitProgress(3*time.Second, c.brokers...)
+	c.load(47 * time.Millisecond)
+	c.stutter(c.brokers[0].process, 20*time.Second)
 	c.wantTerm(c.brokers[1], 1)
 }
 
