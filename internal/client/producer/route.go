@@ -79,6 +79,10 @@ func (r *route) connect(to *wire.StreamInfo) *line {
 	trouble := func(err error) {
 		switch l {
 		case r.line:
+			if errors.Is(err, errHeldBack) && r.canAwaitRoom() {
+				r.awaitRoom()
+				return
+			}
 			r.noteLeaving(connectionFailed, "error", err)
 			l.excused = l.conn != nil && !r.guest() && r.watch.recovering()
 			r.leave()
@@ -301,8 +305,12 @@ const (
 
 // noteLeaving logs why the relay in use is given up, if there is one.
 func (r *route) noteLeaving(why reason, details ...any) {
-	if r.current != nil {
-		details = append(details, "relay", r.current.Address, "producer", r.p.cfg.Name, "unanswered", len(r.p.inFlight))
+	r.noteLeavingOf(r.current, why, details...)
+}
+
+func (r *route) noteLeavingOf(relay *wire.StreamInfo, why reason, details ...any) {
+	if relay != nil {
+		details = append(details, "relay", relay.Address, "producer", r.p.cfg.Name, "unanswered", len(r.p.inFlight))
 		r.p.loop.Measures().Changed(r.p.loop.Now(), measure.LeftRelay, string(why), details...)
 	}
 }

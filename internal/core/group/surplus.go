@@ -32,6 +32,7 @@ const (
 
 // Accounts has, for each member, the bytes that its joins, pauses and own groups have added to a topic's history ahead of new events.
 type Accounts interface {
+	Dues
 	Charge(topic wire.TopicID, member wire.MemberID, bytes uint64)
 	Debt(c *identity.Cluster, topic wire.TopicID, member wire.MemberID) (debt, most uint64)
 	// Harmless is a debt that every member may have, and no event would go for it.
@@ -111,7 +112,7 @@ func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, ve
 		env.Accounts.Charge(wire.TopicID(g.Topic), member, uint64(surplus))
 		env.Accounts.Pad(wire.TopicID(g.Topic), uint64(padding))
 	}
-	return nil
+	return g.chargeDues(env, member, request, verdicts)
 }
 
 func (g *group) spend(env Env, member wire.MemberID, bytes int) bool {

@@ -22,5 +22,5 @@
 //     at the committed offset. The result has each lane's verdict, and the worker sends the sound lanes again.
 //   - A batch is SKIPPED until its session is renewed or ends, if its certificate expired in an outage or a step
 //     of the clocks, or the session was open at a recovery or has been idle for long.
-//   - It is also SKIPPED while a stuck group holds its topic and the disks are short.
+//   - It is also SKIPPED while the disks are short, if a stuck group holds its topic, or if what that keeps beside its size must stop growing.
 package state

@@ -31,9 +31,12 @@ type topicHistory struct {
 	arrivals  []*wire.RetentionMark // oldest first
 
 	ledgers       ledgers
-	heldAt        uint64 // what it kept when it was held back, while it is
-	letIn         uint64 // all the same, in the block in hand
-	mostUnmatched uint64 // for the block in hand
+	dues          *dues
+	hold          wire.Hold // in the block in hand, from the seventh rules
+	heldAt        uint64    // what it kept when it was held back, while it is
+	letIn         uint64    // all the same, in the block in hand
+	mostUnmatched uint64    // for the block in hand
+	mostOwed      uint64    // likewise; debts get a share of it
 }
 
 // Removal is events that one checkpoint took from a topic.
@@ -66,7 +69,7 @@ func (t *topicHistory) snapshot() *wire.TopicHistory {
 		Disk: t.disk, Leaves: t.leaves, Floor: t.floor, Marks: slices.Clone(t.above), Open: proto.CloneOf(t.open), RemovedBy: t.removedBy,
 		Inner: slices.Clone(t.inner), Records: t.records, Archives: t.archives, OwnPaidAt: t.ownPaidAt,
 		Ledgers: t.ledgers.added, Matched: t.ledgers.matched, Events: t.ledgers.events, Debts: slices.Clone(t.ledgers.debts),
-		Churn: t.ledgers.churn.added, MatchedChurn: t.ledgers.churn.matched, HeldAt: t.heldAt, Arrivals: slices.Clone(t.arrivals),
+		Churn: t.ledgers.churn.added, MatchedChurn: t.ledgers.churn.matched, HeldAt: t.heldAt, Dues: proto.CloneOf((*wire.Dues)(t.dues)), Arrivals: slices.Clone(t.arrivals),
 	}
 }
 
@@ -234,6 +237,9 @@ func (r *retention) describe(env group.Env, groups *group.Groups, id wire.TopicI
 	}
 	if len(t.archives) > 0 && env.Cluster.Rules() >= identity.SixthRules {
 		d.Due = new(t.dueHeight(env, groups, id, d.LimitBytes))
+	}
+	if env.Cluster.Rules() >= identity.SeventhRules {
+		d.BesideBytes, d.Hold, d.HeldWriters = t.beside(), t.hold, t.dues.heldWriters(env.Cluster)
 	}
 	return d
 }

@@ -10,7 +10,7 @@ import (
 
 // Members that may only read a topic add to its history too, through their groups. From the sixth rules that
 // counts toward the topic's size only as new events match it: each of their bytes matches one for each group that was
-// voted for, and at least one. On disks that are short, those groups' commits count unmatched, since events need them.
+// voted for, and at least one. Under just the sixth, those groups' commits count unmatched on disks that are short.
 // All else is churn, of which there can be any amount with no event. That never counts unmatched, and is refused instead.
 
 // tally is some bytes of history, and the part of them that later events have matched.
@@ -69,7 +69,7 @@ func (r *retention) limitUnmatched(c *identity.Cluster, room uint64) {
 		most = leastUnmatched(c)
 	}
 	for i := range r.topics {
-		r.topics[i].mostUnmatched = most
+		r.topics[i].mostUnmatched, r.topics[i].mostOwed = most, most
 	}
 }
 
@@ -86,6 +86,7 @@ func (t *topicHistory) matchLedgers(groups int) {
 	l.events += fresh
 	l.match(t.floor.GetLedgers(), fresh*uint64(max(groups, 1)))
 	l.churn.match(t.floor.GetChurn(), fresh*uint64(max(groups, 1)))
+	t.dues.pay(fresh * uint64(max(groups, 1)))
 	debtors := uint64(quorum.Count(l.debts, func(debt uint64) bool { return debt > 0 }))
 	if debtors == 0 {
 		l.debts = nil
@@ -142,6 +143,6 @@ func (a accounts) Debt(c *identity.Cluster, id wire.TopicID, member wire.MemberI
 			others += owed
 		}
 	}
-	pool := min(a.retention.sizeLimits(c)[id-1], a.retention.topics[id-1].mostUnmatched) / 4
+	pool := min(a.retention.sizeLimits(c)[id-1], a.retention.topics[id-1].mostOwed) / 4
 	return debt, max(pool-min(pool, others), pool/uint64(c.Members()), minOverheadBytes)
 }

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,6 +56,7 @@ func votedChurner(l *statetest.Log) churner {
 }
 
 func (c churner) ask(op *wire.GroupRequest) *wire.Result {
+	c.room = cmp.Or(c.room, c.Room)
 	defer idleWithRoom(c.Log, c.room, time.Second)
 	request := c.Sign(c.author, &wire.Request{Op: &wire.Request_Group{Group: op}})
 	return statetest.Result(c.Machine.Execute(decideReporting(c.Log, 5, func(r *wire.Report) { r.BundleBytes = c.room }, nil, request), nil), 0)
@@ -272,30 +274,27 @@ func (c churner) commit(worker uint64, number uint32, from, to uint64, edit func
 	return c.ask(&wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}})
 }
 
-func TestOnShortDisksACommitCountsOnlyForWhatItsEventsNeed(t *testing.T) {
-	for name, tc := range map[string]struct {
-		edit   func(*wire.Commit)
-		counts bool
-	}{
-		"padding": {func(c *wire.Commit) { c.Vouchers = append(c.Vouchers, &wire.Signed{Body: make([]byte, 50_000)}) }, false},
-		"rejections": {func(c *wire.Commit) {
+func TestOnShortDisksNoCommitPushesOutAnEvent(t *testing.T) {
+	for name, edit := range map[string]func(*wire.Commit){
+		"padding": func(c *wire.Commit) { c.Vouchers = append(c.Vouchers, &wire.Signed{Body: make([]byte, 50_000)}) },
+		"rejections": func(c *wire.Commit) {
 			for l, i := c.Lanes[0], uint64(100); i > 0; i-- {
 				l.Rejections = append(l.Rejections, &wire.Rejection{Offset: l.Offset - i, Reason: strings.Repeat("x", 200)})
 			}
-		}, true},
+		},
 	} {
 		c := votedChurner(quietTopic())
 		c.room = megabyte
 		c.Append(slices.Repeat([]lane.Fields{event(0, "x")}, 2000)...)
 		worker := c.join().GetGroup().GetWorker()
 		for at := uint64(0); at < 2000; at += 100 {
-			if result := c.commit(worker, 0, at, at+100, tc.edit); result.Refusal != nil || result.GetGroup().Lanes[0].To == 0 {
+			if result := c.commit(worker, 0, at, at+100, edit); result.Refusal != nil || result.GetGroup().Lanes[0].To == 0 {
 				t.Fatalf("%s: a commit gets %v", name, result)
 			}
 			restart(t, c.Log)
 		}
 		idleWithRoom(c.Log, c.room, 2*time.Minute)
-		if start, bytes := keptOf(c.Log, 1); (start > 0) != tc.counts || tc.counts && bytes > 5*megabyte/2 {
+		if start, bytes := keptOf(c.Log, 1); start > 0 || bytes < 5*megabyte/2 {
 			t.Errorf("%s: %d events are gone, and %d bytes are kept", name, start, bytes)
 		}
 	}
@@ -328,7 +327,6 @@ func inSharedSends() *statetest.Log {
 }
 
 func TestAQuietTopicLosesNothingToSharedSendsThoughDisksAreShort(t *testing.T) {
-	known.Bug(t)
 	l := inSharedSends()
 	idleWithRoom(l, megabyte/2, 10*time.Second)
 	if start, _ := keptOf(l, 2); start > 0 {
@@ -337,7 +335,6 @@ func TestAQuietTopicLosesNothingToSharedSendsThoughDisksAreShort(t *testing.T) {
 }
 
 func TestNeedlesslySmallCommitsPushOutNoEventThoughDisksAreShort(t *testing.T) {
-	known.Bug(t)
 	for _, step := range []uint64{100, 1} {
 		c := votedChurner(quietTopic())
 		c.room = megabyte
@@ -357,10 +354,6 @@ func TestAQuietTopicLosesNothingToSendsThatItSharesWithABusyOne(t *testing.T) {
 	l := inSharedSends()
 	if start, bytes := keptOf(l, 2); start > 0 || bytes < megabyte {
 		t.Errorf("it lost %d events, and keeps %d bytes", start, bytes)
-	}
-	idleWithRoom(l, megabyte/2, 10*time.Second)
-	if _, bytes := keptOf(l, 2); bytes > 5*megabyte/4 {
-		t.Errorf("on disks that are short, it keeps %d bytes", bytes)
 	}
 }
 
@@ -388,7 +381,6 @@ func TestAWideQuietTopicLosesNothingToABusyOnesCheckpoints(t *testing.T) {
 }
 
 func TestAQuietTopicLosesNothingToABusyOneThoughDisksAreShort(t *testing.T) {
-	known.Bug(t)
 	l := besideABusyTopic()
 	idleWithRoom(l, megabyte/2, 2*time.Minute)
 	if start, _ := keptOf(l, 2); start > 0 {

@@ -100,9 +100,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	if block.CarriedBy != nil { // its own era may have decided another, and no root may contradict that one's
 		out.Cluster, out.Recoveries, out.Doubts = d.Cluster.In(block.CarriedBy), nil, nil
 	}
-	m.retention.limitUnmatched(cluster, d.Disks.RoomBytes(cluster))
-	m.heldBack = m.retention.holdBack(env, m.groups, d.Disks.RoomBytes(cluster))
-	m.retention.noteHeld(cluster, m.heldBack)
+	m.guardDisks(env, d.Disks.RoomBytes(cluster))
 	resultRoots := m.executeBundles(spread, env, out)
 	env.Reserve = m.reserve(env, d.Disks.ReserveBytes(cluster))
 	out.Answers = m.executeRequests(env, d)

@@ -34,6 +34,7 @@ type site struct {
 	producers, workers int
 	eventBytes         int
 	checkpointBytes    uint64 // if not 16 MiB
+	retention          uint64 // if not ample
 	roundTrip          time.Duration
 	// betweenMembers is added to the round trip, so that only a member's own machines are close.
 	betweenMembers time.Duration
@@ -105,11 +106,12 @@ func (l *load) build() {
 	r.plan = plan{
 		rules: identity.NewestRules, characters: l.characters, lies: l.site.lies, honestFor: time.Hour, storm: time.Hour,
 		latency: simhost.Delay{Min: l.roundTrip / 2, Max: l.roundTrip/2 + 200*time.Microsecond}, scheduling: r.Scheduling, work: r.Work,
-		syncTime: time.Millisecond, lanes: l.lanes, retention: ampleRetention, rowsAtOnce: 1, sizeBits: 1,
+		syncTime: time.Millisecond, lanes: l.lanes, retention: cmp.Or(l.retention, ampleRetention), rowsAtOnce: 1, sizeBits: 1,
 	}
 	r.upgrade, r.registers = &upgrade{run: r, done: true}, &registers{run: r}
 	r.buildServers(identitytest.New(members, 0, func(c *wire.Cluster) {
 		c.Topics[0].Lanes, c.Settings.CheckpointBytes = l.lanes, cmp.Or(l.checkpointBytes, 16<<20)
+		c.Settings.RetentionBytes = cmp.Or(l.retention, c.Settings.RetentionBytes)
 		c.Groups = append(c.Groups, &wire.Group{Name: secondGroup, Topic: c.Groups[0].Topic, Members: c.Groups[0].Members})
 	}, identitytest.Stores(slices.Repeat([]int{l.stores}, members)...)))
 	for m := range members {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -42,12 +43,24 @@ func (v topicView) printRetention(t *table) {
 		whose = "its own size"
 	}
 	t.section("kept", fmt.Sprintf("%s of %s, %s", humanize.IBytes(r.KeptBytes), humanize.IBytes(r.LimitBytes), whose))
+	if r.BesideBytes > r.LimitBytes/16 || len(r.HeldWriters) > 0 || r.Hold == operator.HoldCommits {
+		t.row("beside the size", humanize.IBytes(r.BesideBytes)+" of that, in ledgers, lists of lanes and hashes of other topics' events")
+	}
 	t.row("age limit", r.Age)
 	if r.RemovedBy != "" {
 		t.row("last removed by", r.RemovedBy)
 	}
 	if r.HeldLane != nil {
 		t.row("held", fmt.Sprintf("lane %d has expired events that a group has not committed; tallylog status names the group", *r.HeldLane))
+	}
+	const remedy = "; free some disk, or vote for a shorter age or a smaller size of the cluster"
+	switch {
+	case r.Hold == operator.HoldExpired:
+		t.row("sends wait", "the disks are nearly full of expired events; run the groups and archivers that need them")
+	case r.Hold == operator.HoldCommits:
+		t.row("sends wait", "the disks are short, and a group's commits take far more room than their events"+remedy)
+	case len(r.HeldWriters) > 0:
+		t.row("sends wait", "the disks are short, and the sends of "+strings.Join(r.HeldWriters, ", ")+" add too much beside the size"+remedy)
 	}
 }
 

@@ -84,7 +84,24 @@ type TopicRetention struct {
 	// HeldLane is the first lane with expired events that a group has not committed, if
 	// there is one. The topic then keeps more than its limits.
 	HeldLane *uint32 `json:"held_lane"`
+	// BesideBytes is the part of KeptBytes that does not count toward the limit.
+	BesideBytes uint64 `json:"beside_bytes,omitempty"`
+	// Hold says why the topic takes no events, while the disks are short.
+	Hold Hold `json:"hold,omitempty"`
+	// HeldWriters are members whose sends wait even with no Hold, for what they have added to BesideBytes.
+	HeldWriters []string `json:"held_writers,omitempty"`
 }
+
+// Hold is why a topic takes no events.
+type Hold string
+
+// The holds.
+const (
+	HoldExpired Hold = "expired_events"
+	HoldCommits Hold = "small_commits"
+)
+
+var holds = map[wire.Hold]Hold{wire.Hold_HOLD_EXPIRED: HoldExpired, wire.Hold_HOLD_COMMITS: HoldCommits}
 
 // Retention says how a topic stands against its limits. It returns nil for a cluster that
 // is still under the first version of the rules, in which all topics are kept as one.
@@ -94,5 +111,12 @@ func Retention(ctx context.Context, client *tallylog.Client, name string) (*Topi
 	if r == nil {
 		return nil, err
 	}
-	return &TopicRetention{tallylog.Duration{Duration: time.Duration(r.Age)}, r.KeptBytes, r.LimitBytes, RetentionLimit(wire.LimitName(r.RemovedBy)), r.HeldLane}, nil
+	standing := &TopicRetention{
+		Age: tallylog.Duration{Duration: time.Duration(r.Age)}, KeptBytes: r.KeptBytes, LimitBytes: r.LimitBytes,
+		RemovedBy: RetentionLimit(wire.LimitName(r.RemovedBy)), HeldLane: r.HeldLane, BesideBytes: r.BesideBytes, Hold: holds[r.Hold],
+	}
+	for _, member := range r.HeldWriters {
+		standing.HeldWriters = append(standing.HeldWriters, blocking.Of(client).Cluster().Member(wire.MemberID(member)).GetName())
+	}
+	return standing, nil
 }

@@ -28,6 +28,8 @@ type Chain struct {
 	Now int64
 	// Skew is how far their calendars are ahead of that. To change it is to step them.
 	Skew int64
+	// Room is the bytes that their disks can still take, or 0 if they do not say.
+	Room uint64
 
 	nonce       uint64
 	stopwatch   control.Stopwatch
@@ -71,7 +73,7 @@ func (c *Chain) Sign(author *identity.Credential, body *wire.Request) *identity.
 
 // Report returns a broker's report that it holds those bundles now.
 func (c *Chain) Report(broker wire.Seat, held ...batch.Ref) *control.Report {
-	body := &wire.Report{Clock: c.Now + c.Skew, Holdings: holdings(slices.SortedFunc(slices.Values(held), batch.Ref.Compare))}
+	body := &wire.Report{Clock: c.Now + c.Skew, BundleBytes: c.Room, Holdings: holdings(slices.SortedFunc(slices.Values(held), batch.Ref.Compare))}
 	if c.State.Cluster().Rules() > identity.FirstRules || c.installed > 0 { // or else as the release with those rules made it
 		body.Height, body.Steady = c.State.Height(), c.Steady()
 	}
