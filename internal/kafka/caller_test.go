@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -35,7 +36,7 @@ func TestAnotherProgramsFetchesDoNotCountForAConsumerWithItsClientID(t *testing.
 	r.fill(0, make([]tallylog.Event, 2)...)
 	c := r.join("rdkafka", group)
 	r.dialFromAnotherProcess("rdkafka").one(0)
-	c.one(1)
+	c.none(1)
 	wantCode(t, c.commit(2), kerr.RebalanceInProgress)
 	r.wantCommitted(0)
 }
@@ -78,7 +79,7 @@ func TestCertificatesOfOneSubjectWithOtherNamesAreOtherCallers(t *testing.T) {
 	c := &classic{wire: dial(settler), group: group}
 	c.awaitLanes()
 	dial(audit).one(0)
-	c.one(1)
+	c.none(1)
 	wantCode(t, c.commit(2), kerr.RebalanceInProgress)
 }
 
@@ -91,112 +92,47 @@ func TestAConsumerWithItsOwnClientIDWorksThroughAProxyThatForks(t *testing.T) {
 	wantCode(t, c.commit(1), nil)
 }
 
-func TestAReaderOfItsCallerDoesNotFillTheGapThatAConsumerLeapt(t *testing.T) {
+func TestACallerWorksInOneGroupOfATopicAtATime(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		var log logged
+		all := []string{"*"}
+		r := newRig(t, tallytest.Config{Lanes: 1, Groups: []tallylog.GroupConfig{{Name: "audit", Topic: topic, Members: all}}}, log.instead)
 		r.fill(0, make([]tallylog.Event, 2)...)
-		c, reader := r.join("same", group), r.dial("same")
-		c.one(1)
-		reader.one(0)
-		reader.one(1)
-		wantCode(t, c.skipTo(2), kerr.PolicyViolation)
-		r.wantCommitted(0)
-	})
-}
-
-func TestAReaderOfItsCallerThatIsAheadCostsAConsumerOneCommitAtMost(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.fill(0, make([]tallylog.Event, 3)...)
-		c, reader := r.join("same", group), r.dial("same")
-		reader.one(1)
-		c.one(0)
-		wantCode(t, c.commit(1), kerr.RebalanceInProgress)
-		c.startAgain()
-		reader.one(2)
-		c.one(0)
-		wantCode(t, c.commit(3), nil)
-	})
-}
-
-func TestAReaderOfItsCallerThatCameFirstDoesNotFillTheGapThatAConsumerLeaps(t *testing.T) {
-	leapAfterAReader(t, true)
-}
-
-func TestAReadersLastAnswerDoesNotFillTheGapThatAConsumerOfItsCallerLeaps(t *testing.T) {
-	leapAfterAReader(t, false)
-}
-
-func leapAfterAReader(t *testing.T, fetchesAgain bool) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.fill(0, make([]tallylog.Event, 3)...)
-		c, reader := r.join("same", group), r.dial("same")
-		eventually(t, "the reader gets all", func() bool {
-			records, _ := reader.fetch(0, 1<<20, fetchWait)
-			return len(records) == 3
-		})
-		if fetchesAgain {
-			reader.fetch(3, 1, 0)
+		first := r.join("same", group)
+		first.one(0)
+		if wantCode(t, r.dial("same").joinAs("audit"), kerr.GroupAuthorizationFailed); !log.has("a client.id of its own") {
+			t.Error("the log does not say what to do")
 		}
-		c.one(2)
-		wantCode(t, c.skipTo(3), kerr.PolicyViolation)
-		r.wantCommitted(0)
-	})
-}
-
-func TestReadersAmidWhatAConsumerHasFetchedCostItOneCommitInAll(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.fill(0, make([]tallylog.Event, 3)...)
-		c := r.join("same", group)
-		handle := func() int16 {
-			for offset := range int64(3) {
-				c.one(offset)
-			}
-			r.dial("same").one(1)
-			return c.commit(3)
+		beat := &kmsg.ConsumerGroupHeartbeatRequest{Group: "audit", SubscribedTopicNames: []string{topic}}
+		if answer := ask[*kmsg.ConsumerGroupHeartbeatResponse](r.dial("same"), beat); answer.ErrorCode == 0 || !strings.Contains(*answer.ErrorMessage, "client.id") {
+			t.Errorf("under KIP-848 it is told %+v", answer)
 		}
-		wantCode(t, handle(), kerr.RebalanceInProgress)
-		c.startAgain()
-		wantCode(t, handle(), nil)
+		wantCode(t, first.commit(1), nil)
+
+		r.propose(tallylog.CreateTopic(tallylog.TopicConfig{Name: "other", Lanes: 1, Readers: all, Writers: all}))
+		r.propose(tallylog.CreateGroup(tallylog.GroupConfig{Name: "elsewhere", Topic: "other", Members: all}, nil))
+		wantCode(t, ask[*kmsg.JoinGroupResponse](r.dial("same"), joinRequest("elsewhere", "", "other", nil)).ErrorCode, nil)
+
+		must(0, first.Close())(t) // as when its program is killed, and started for another group
+		time.Sleep(100 * time.Millisecond)
+		wantCode(t, r.dial("same").joinAs("audit"), kerr.CoordinatorLoadInProgress)
+		time.Sleep(5 * time.Second)
+		r.join("same", "audit").one(0)
 	})
 }
 
-func TestAConsumerGoesOnFromAmidAnAnswerThatBrokeOff(t *testing.T) {
+func TestNoOtherGroupHoldsUpAConsumerWithItsOwnClientID(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1})
-		r.fill(0, make([]tallylog.Event, 3)...)
-		c := r.join("c", group)
-		r.dial("c").fetch(0, 1<<20, patience)
-		r.dial("c").one(1)
-		wantCode(t, c.commit(2), nil)
-	})
-}
-
-func TestAReaderThatGoesOnTailingDoesNotFillTheGapThatANewConnectionLeaps(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.fill(0, make([]tallylog.Event, 2)...)
-		c, reader := r.join("same", group), r.dial("same")
-		reader.one(0)
-		r.dial("same").one(1)
-		reader.one(1)
-		wantCode(t, c.commit(2), kerr.RebalanceInProgress)
-	})
-}
-
-// librdkafka drops what it has read ahead when it is paused.
-func TestAConsumerThatHasCommittedMayGoBackOnANewConnection(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1})
-		r.fill(0, make([]tallylog.Event, 5)...)
-		c, broken := r.join("c", group), r.dial("c")
-		for offset := range int64(5) {
-			broken.one(offset)
+		r := endedRig(t)
+		r.propose(tallylog.CreateGroup(tallylog.GroupConfig{Name: "live", Topic: topic, Members: []string{"*"}}, []uint64{0}))
+		r.propose(tallylog.RejectEvent(group, tallylog.Position{}, "fraud"))
+		ending, live := r.join("ending", group), r.join("live", "live")
+		eventually(t, "the group has passed it", func() bool { return r.group().Lanes[0].Committed == 1 })
+		for offset := range int64(6) {
+			live.one(offset)
 		}
-		wantCode(t, c.commit(1), nil)
-		r.dial("c").one(2)
-		wantCode(t, c.commit(3), nil)
+		ending.one(1)
+		wantCode(t, ending.commit(2), nil)
+		wantCode(t, live.commit(6), nil)
 	})
 }

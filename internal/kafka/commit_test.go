@@ -3,7 +3,6 @@ package kafka_test
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -78,7 +77,7 @@ func TestCommitFromBeforeALanesGrantIsRefused(t *testing.T) {
 		c.awaitLanes()
 		wantCode(t, late.commit(1), kerr.RebalanceInProgress)
 		r.wantCommitted(0)
-		wantCode(t, c.commit(1), nil) // from an answer that it had kept
+		wantCode(t, c.commit(1), nil) // from an answer that it had kept, and so in an epoch in which it handled nothing
 	})
 }
 
@@ -118,23 +117,7 @@ func TestKafkaJSIsToldToRetryOnlyItsFirstRefusedCommit(t *testing.T) {
 	})
 }
 
-func TestTwoGroupsMayShareAClientID(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1, Groups: []tallylog.GroupConfig{{Name: "audit", Topic: topic, Members: []string{"*"}}}})
-		const events = 40
-		r.fill(0, slices.Repeat([]tallylog.Event{{Value: make([]byte, 100<<10)}}, events)...)
-		for _, c := range []*classic{r.join("same", "audit"), r.join("same", group)} {
-			for offset := range int64(events) {
-				c.one(offset)
-			}
-			r.wantCommitted(0)
-			wantCode(t, c.commit(events), nil)
-		}
-		r.wantCommitted(events)
-	})
-}
-
-func TestReadersWithAConsumersClientIDAreServedAtOnceAndCostItNothing(t *testing.T) {
+func TestReadersWithAConsumersClientIDThatLeaveNoGapAreServedAtOnceAndCostItNothing(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 1})
 		r.fill(0, make([]tallylog.Event, 5)...)
@@ -151,7 +134,8 @@ func TestReadersWithAConsumersClientIDAreServedAtOnceAndCostItNothing(t *testing
 		wantCode(t, paused.heartbeat(), kerr.UnknownMemberID)
 		c := r.join("same", group)
 		for offset := range int64(4) {
-			read(4, 0, 1, 2)
+			r.dial("same").none(4)
+			read(0, 1, 2, 3, 4)
 			c.one(offset)
 			wantCode(t, c.commit(offset+1), nil)
 			wantCode(t, c.heartbeat(), nil)
@@ -187,21 +171,17 @@ func TestConsumerThatHasGoneBackIsServedByTheFirstFetchOfANewConnection(t *testi
 	})
 }
 
-func TestFetchesCountAcrossConnectionsAndThroughAnEagerRebalance(t *testing.T) {
-	fetchThroughAnEagerRebalance(t, func(r *rig, _ *classic) *wire { return r.dial("c") })
-}
-
-func fetchThroughAnEagerRebalance(t *testing.T, last func(*rig, *classic) *wire) {
+func TestFetchesCountThroughAnEagerRebalance(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 1})
 		r.fill(0, make([]tallylog.Event, 3)...)
-		c := r.join("c", group)
-		r.dial("c").one(0)
+		c, w := r.join("c", group), r.dial("c")
+		w.one(0)
 		wantCode(t, ask[*kmsg.JoinGroupResponse](c.wire, joinRequest(group, c.id, topic, nil)).ErrorCode, nil)
-		r.dial("c").one(1) // as aiokafka does before its SyncGroup
+		w.one(1) // as aiokafka does before its SyncGroup
 		c.lanes = nil
 		c.rejoin()
-		last(r, c).one(2)
+		w.one(2)
 		if wantCode(t, c.commit(3), nil); len(r.rejected()) > 0 {
 			t.Errorf("%v are rejected", r.rejected())
 		}
@@ -221,13 +201,16 @@ func TestConsumerThatKeptItsPositionThroughARestartIsSentBack(t *testing.T) {
 			r.crash()
 			r.dial("c").one(1)
 			c := r.join("c", group)
-			c.one(2)
+			if records, _ := c.fetch(2, 1, fetchWait); len(records) > 0 != skips {
+				t.Errorf("it got %d records", len(records))
+			}
 			wantCode(t, c.commit(3), kerr.RebalanceInProgress)
 			wantCode(t, c.commit(3), kerr.RebalanceInProgress) // it was on its way
 			r.wantCommitted(0)
 			c.startAgain()
 			c.one(0)
 			c.one(1)
+			c.one(2)
 			if wantCode(t, c.commit(3), nil); len(r.rejected()) > 0 {
 				t.Errorf("%v are rejected", r.rejected())
 			}
@@ -331,7 +314,7 @@ func TestGatewayThatMayNotReadServesConsumersAndGivesNoneAFatalError(t *testing.
 		}
 		outdated(2)
 		c := r.join("c", group)
-		outdated(2) // it may be the consumer's, with a position that it has kept
+		c.awaitRecall(r.dial("c"), 2) // it may be the consumer's, with a position that it has kept
 		c.startAgain()
 		for _, offset := range []int64{0, 1, 2, 3, 0, 1} {
 			c.one(offset)

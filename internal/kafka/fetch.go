@@ -50,7 +50,7 @@ func (c call) fetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResp
 		r.ErrorCode = kerr.FetchSessionIDNotFound.Code
 		return nil
 	}
-	wait, source := waitOf(q), groups.Fetch{Connection: c.number, Newest: c.accepted.Load()}
+	wait := waitOf(q)
 	if c.walk.underWay() {
 		wait = 0
 	}
@@ -62,7 +62,7 @@ func (c call) fetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResp
 	}
 	defer c.fetches.begin(lanes)()
 	for {
-		switch served, failure := c.gather(source, lanes, min(int(q.MaxBytes), maxFetchBytes)); {
+		switch served, failure := c.gather(lanes, min(int(q.MaxBytes), maxFetchBytes)); {
 		case served:
 			return nil
 		case failure || failed:
@@ -169,16 +169,29 @@ func (c call) claim(w wanted) consumer.Claim {
 }
 
 // gather puts what is at hand in the answers.
-func (c call) gather(source groups.Fetch, lanes []wanted, limit int) (served, failure bool) {
+func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 	f := c.fetches
 	f.batches = f.batches[:0]
 	sent := map[*topic]int{}
+	group, allowSkips := "", false
 	for _, w := range lanes {
 		claim := c.claim(w)
 		if claim.Standing == groups.Lapsed {
 			continue
 		}
-		events, err := c.eventsFor(w, claim)
+		var events []tallylog.Record
+		if claim.Group != "" && claim.Group != group {
+			group, allowSkips = claim.Group, c.catalog.allowsSkips(claim.Group)
+		}
+		admitted, err := claim.Admit(c.number, allowSkips)
+		if admitted {
+			events, err = c.eventsFor(w, claim)
+		} else if err == nil {
+			continue
+		} else {
+			err = fmt.Errorf("offset %d of lane %d: %w. Give a reader a client.id of its own, or let a consumer seek by 'tallylog group update %s --allow-skips': %w",
+				w.offset, w.lane, err, claim.Group, unreadable)
+		}
 		if len(events) > 0 {
 			events, err = c.permitted(w, claim, events)
 		}
@@ -193,8 +206,11 @@ func (c call) gather(source groups.Fetch, lanes []wanted, limit int) (served, fa
 		var count int
 		w.reach(w.offset + uint64(len(events)))
 		events = events[:min(len(events), max(claim.Portion-sent[w.topic], 0))]
-		if start := len(f.batches); len(events) > 0 && !w.stale && (start == 0 || start < limit) {
+		start := len(f.batches)
+		if len(events) > 0 && !w.stale && (start == 0 || start < limit) {
 			f.batches, count = records.Append(f.batches, events, min(w.limit, limit-start))
+		}
+		if claim.Send(c.number, allowSkips, count) && count > 0 {
 			w.answer.RecordBatches, served = f.batches[start:], true
 			f.endsOf(w.topic).pass(w.lane, count)
 			if held := f.tickets[w.topic]; held != nil && w.offset < w.end {
@@ -203,7 +219,6 @@ func (c call) gather(source groups.Fetch, lanes []wanted, limit int) (served, fa
 			sent[w.topic] += count
 			c.metrics.served.Add(float64(count))
 		}
-		claim.Send(source, count)
 	}
 	for t, count := range sent {
 		c.consumers.Of(c.caller(), t.name).Served(count)
@@ -218,9 +233,9 @@ func (c call) permitted(w wanted, claim consumer.Claim, events []tallylog.Record
 		left, grouped = c.leftToStray(w)
 	}
 	events = events[:min(uint64(len(events)), left)]
-	for _, group := range claim.Behind {
+	if claim.Behind {
 		var err error
-		if events, err = c.shortOfRejected(w, group, events); err != nil {
+		if events, err = c.shortOfRejected(w, claim.Group, events); err != nil {
 			return nil, err
 		}
 	}

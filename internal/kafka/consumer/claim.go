@@ -1,14 +1,16 @@
 package consumer
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
 
-// Alike is the consumers of one topic that share a caller, and so cannot be told apart by their fetches.
+// Alike is the consumers of one topic that share a caller, and so cannot be told apart by their fetches. All are of one group.
 type Alike []*Consumer
 
 // Claim is how a fetch of one lane from an offset is to be served.
@@ -20,10 +22,10 @@ type Claim struct {
 	Passed *tallylog.HeldLane
 	// Epochs changes whenever an owner's does.
 	Epochs uint64
-	// Uncommitted says that an owner has yet to commit the offset.
-	Uncommitted bool
-	// Behind has the owners' groups that have committed it.
-	Behind []string
+	// Uncommitted says that an owner has yet to commit the offset, and Behind that one has.
+	Uncommitted, Behind bool
+	// Group is that of the owners, if there are any.
+	Group string
 	// Left is how many events from the offset on all who may take the lane for their own may be given.
 	Left uint64
 	// Portion is how many records its owners may have in a whole answer.
@@ -72,16 +74,14 @@ func (all Alike) Earliest(lane int32, start uint64) uint64 {
 	return start
 }
 
-// add takes the stream that is nearest below the offset, so that consumers of two groups each keep to one.
+// add takes an owner. There can be two, just as the lane moves from one to the other.
 func (claim *Claim) add(c *Consumer, l *tallylog.HeldLane) {
 	claim.owners, claim.Epochs = append(claim.owners, c), claim.Epochs+l.Epoch
 	if c.portion.most > 0 {
 		claim.Portion = min(claim.Portion, c.portion.most)
 	}
 	uncommitted := claim.offset >= l.Committed()
-	if claim.Uncommitted = claim.Uncommitted || uncommitted; !uncommitted {
-		claim.Behind = append(claim.Behind, c.GroupName)
-	}
+	claim.Group, claim.Uncommitted, claim.Behind = c.GroupName, claim.Uncommitted || uncommitted, claim.Behind || !uncommitted
 	switch start := l.Start(); {
 	case start > claim.offset && uncommitted:
 		claim.Passed = l
@@ -97,11 +97,34 @@ func (claim *Claim) SendBack() {
 	}
 }
 
-// Send must come before the caller is sent so many events from the offset. They may be none, if the lane reaches that far.
-func (claim *Claim) Send(f groups.Fetch, count int) {
+// Admit reports whether a connection may be served. It must come before Send, which counts for the owners that agree.
+func (claim *Claim) Admit(connection uint64, allowSkips bool) (_ bool, err error) {
+	if len(claim.owners) == 0 {
+		return true, nil
+	}
+	claim.owners = slices.DeleteFunc(claim.owners, func(c *Consumer) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		admitted, refusal := c.state.Admit(time.Now(), connection, claim.lane, claim.offset, allowSkips)
+		err = cmp.Or(err, refusal)
+		return !admitted
+	})
+	if len(claim.owners) > 0 {
+		return true, nil
+	}
+	return false, err
+}
+
+// Send must come before the connection is sent so many events from the offset. They may be none, if the lane reaches that far.
+// It reports false if none may be sent after all, since another fetch or a grant has come between.
+func (claim *Claim) Send(connection uint64, allowSkips bool, count int) (sent bool) {
 	for _, c := range claim.owners {
 		c.mu.Lock()
-		c.state.SentOn(f, claim.lane, claim.offset, claim.offset+uint64(count))
+		if admitted, _ := c.state.Admit(time.Now(), connection, claim.lane, claim.offset, allowSkips); admitted {
+			c.state.Sent(connection, claim.lane, claim.offset, claim.offset+uint64(count))
+			sent = true
+		}
 		c.mu.Unlock()
 	}
+	return sent || len(claim.owners) == 0
 }

@@ -115,6 +115,12 @@ func (c *Consumer) Attend(connection uint64) (done func()) {
 	return func() { count(-1) }
 }
 
+func (c *Consumer) hasHungUp() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state.HasHungUp()
+}
+
 func (c *Consumer) expire() {
 	c.mu.Lock()
 	over := c.waiting == 0 && time.Until(c.state.Deadline()) <= 0

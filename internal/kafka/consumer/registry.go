@@ -54,6 +54,7 @@ type reading struct {
 type Registry struct {
 	clients *pool.Pool
 	workers sync.WaitGroup
+	joining sync.Mutex
 
 	mu        sync.RWMutex
 	consumers map[Key]*Consumer
@@ -69,6 +70,11 @@ func NewRegistry(clients *pool.Pool) *Registry {
 func (r *Registry) Join(spec Spec) (*Consumer, error) {
 	if spec.ID == "" {
 		spec.ID = rand.Text()
+	}
+	r.joining.Lock()
+	defer r.joining.Unlock()
+	if err := r.checkGroup(spec); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Consumer{Spec: spec, registry: r, stopWorker: cancel, stops: map[int32]uint64{}, state: groups.New(time.Now(), spec.Timeouts)}
@@ -89,6 +95,23 @@ func (r *Registry) Join(spec Spec) (*Consumer, error) {
 	}
 	r.workers.Go(func() { c.work(ctx, r.clients.Next()) })
 	return c, nil
+}
+
+// checkGroup keeps a caller to one group of a topic, since a fetch does not say which it is for.
+func (r *Registry) checkGroup(spec Spec) (err error) {
+	for _, other := range r.Of(spec.Caller, spec.Topic) {
+		switch {
+		case other.GroupName == spec.GroupName:
+		case other.failure() != nil:
+			other.Leave()
+		case other.hasHungUp():
+			err = fmt.Errorf("a consumer of group %s with this client.id has hung up, and may yet come back: %w", other.GroupName, kerr.CoordinatorLoadInProgress)
+		default:
+			return fmt.Errorf("give this consumer a client.id of its own: one of group %s also reads topic %s as %q from this host, and their fetches cannot be told apart: %w",
+				other.GroupName, spec.Topic, spec.ClientID, kerr.GroupAuthorizationFailed)
+		}
+	}
+	return err
 }
 
 func (r *Registry) remove(c *Consumer) {

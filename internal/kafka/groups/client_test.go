@@ -24,25 +24,27 @@ type kafkaClient struct {
 	// keeps says that it keeps its position in a lane that two assignments in a row have, as kafka-python does.
 	keeps bool
 
-	id          *member
-	generation  int32
-	connection  uint64
-	rejoin      bool           // or under KIP-848, report its lanes
-	positions   map[int32]told // of the lanes that it has
-	kept        map[int32]told
-	sought      [lanes]uint64 // to which it seeks again at each assignment
-	busy        bool          // with a request of the group's protocol
-	earlier     []func()
-	handled     map[place]bool
-	frozenUntil time.Time
-	leaving     bool
-	dead        bool
+	id            *member
+	generation    int32
+	connection    uint64
+	fetching      uint64         // another connection, which often breaks
+	rejoin        bool           // or under KIP-848, report its lanes
+	positions     map[int32]told // of the lanes that it has
+	kept          map[int32]told
+	sought        [lanes]uint64 // to which it seeks again at each assignment
+	busy          bool          // with a request of the group's protocol
+	earlier       []func()
+	sent, handled map[place]bool
+	frozenUntil   time.Time
+	leaving       bool
+	dead          bool
 }
 
 func (w *world) startClient() {
 	c := &kafkaClient{
 		world: w, gateway: w.gateways[w.Rand().IntN(len(w.gateways))], kind: kind(w.Rand().IntN(int(kinds))), caller: w.Rand().IntN(3) / 2,
-		keeps: !w.orderly && w.chance(0.5), connection: w.Rand().Uint64(), positions: map[int32]told{}, kept: map[int32]told{}, handled: map[place]bool{},
+		keeps: !w.orderly && w.chance(0.5), connection: w.Rand().Uint64(), positions: map[int32]told{}, kept: map[int32]told{},
+		fetching: w.Rand().Uint64(), sent: map[place]bool{}, handled: map[place]bool{},
 	}
 	w.clients = append(w.clients, c)
 	for _, step := range []func(){c.coordinate, c.fetch, c.commitAll} {
@@ -221,9 +223,13 @@ func (c *kafkaClient) fetch() {
 			t.offset = max(t.offset+c.Rand().Uint64N(16), 3) - 3
 			c.positions[number], c.sought[number] = t, t.offset
 		}
-		from := c.positions[number].place
+		if !c.calm && c.chance(0.005) {
+			c.fetching = c.Rand().Uint64()
+		}
+		from, connection := c.positions[number].place, c.fetching
 		c.call(func(answer func(func())) {
-			count := c.gateway.fetch(c.caller, from)
+			count, counts := c.gateway.fetch(c.caller, connection, from)
+			c.noteSent(from, count, counts)
 			answer(func() {
 				if t, ok := c.positions[number]; ok && t.place == from {
 					for ; t.offset < from.offset+count; t.offset++ {
@@ -233,6 +239,18 @@ func (c *kafkaClient) fetch() {
 				}
 			})
 		}, func() {})
+	}
+}
+
+// noteSent judges an answer. No other program's fetches may let the client pass an event.
+func (c *kafkaClient) noteSent(from place, count uint64, counts bool) {
+	for at := (place{from.lane, c.committed[from.lane]}); counts && !c.allowSkips && at.offset < from.offset; at.offset++ {
+		if !c.sent[at] {
+			c.broken("a client is served from %v, and was never sent %v", from, at)
+		}
+	}
+	for i := range count {
+		c.sent[place{from.lane, from.offset + i}] = true
 	}
 }
 

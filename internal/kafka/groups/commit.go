@@ -39,12 +39,9 @@ const (
 // trail is what a consumer's caller has had of a lane. It lasts for the consumer's life, since
 // some clients go on from an answer that they had kept while the lane was another's.
 type trail struct {
-	sent   spans  // all that is committed counts as sent
-	leaps  []leap // since the grant, and those that were judged
-	places []place
-	own    uint64 // the last connection that a commit has shown to be the consumer's
-	// doubted says that a leap has cost a commit. Readers amid what was sent then cost no more, or they could stall the lane.
-	doubted bool
+	sent    spans  // all that is committed counts as sent
+	lines   []line // the last served comes last
+	wait    wait
 	fetched bool
 	reached uint64 // the highest offset at which the caller is known to have been
 	// A commit has been refused for passing refusedAt, which the group has yet to, if that is not nil.
@@ -72,13 +69,6 @@ func (c *Consumer) Follows(number int32, offset uint64) bool {
 	return offset <= c.lane(number).sent.firstMissing()
 }
 
-// Sent takes the events [from, to) that an owner's caller is being sent. They may be none, if the lane reaches that far.
-func (c *Consumer) Sent(number int32, from, to uint64) {
-	l := c.lane(number)
-	l.sent.add(from, to)
-	l.opened, l.fetched, l.reached = true, true, max(l.reached, to)
-}
-
 // Order is a commit for the worker to make.
 type Order struct {
 	Epoch, Offset uint64
@@ -94,14 +84,12 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 	if l == nil || !l.granted() || generation < l.since {
 		return Order{}, ErrNotOwner
 	}
-	l.doubt(offset)
 	order, missing := Order{Epoch: l.Epoch, Offset: offset, Behind: offset < l.Committed}, l.sent.firstMissing()
 	switch {
 	case order.Behind && !l.fetched:
 		// Only a tool does that. A consumer's commits may come out of order, and it may seek back.
 		return Order{}, fmt.Errorf("%w, and that of lane %d is %d", ErrRewind, number, l.Committed)
 	case offset <= missing:
-		c.vouch(l, offset)
 		return order, nil
 	case l.refusedAt == nil || *l.refusedAt < l.Committed:
 		// The client may have kept its position from before it was granted the lane. If it seeks, it will again.
@@ -141,10 +129,16 @@ func (c *Consumer) SendBack(now time.Time, number int32) {
 	}
 }
 
+// sendBack also refuses the client's commits until it has the lane again.
 func (l *lane) sendBack(now time.Time) {
+	l.grantedIn = 0
+	l.withhold(now)
+}
+
+func (l *lane) withhold(now time.Time) {
 	if l.sentBackTo != l.Committed {
 		l.sentBackTo, l.pause = l.Committed, 0
 	}
-	l.grantedIn, l.withheld = 0, true
+	l.withheld = true
 	l.pause, l.sentBackAt = min(max(2*l.pause, sendBackPause), maxSendBackPause), now
 }

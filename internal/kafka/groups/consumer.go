@@ -1,9 +1,9 @@
 // Package groups decides what a gateway tells one Kafka consumer, and what that may commit. Each consumer is
 // one Tallylog worker. To its client it is alone in its group, and the cluster decides its lanes.
 //
-// A fetch names no consumer, and nothing here guesses whose it is. It counts for every consumer of its caller,
-// which is a certificate, a host, a process and a client id. So a commit comes from the lane's owner, and passes only
-// events that were sent to its caller while it held the lane, or that are listed as rejected.
+// A fetch names no consumer, and nothing here guesses whose it is. It counts for its caller's consumer that has
+// the lane. A caller is a certificate, a host, a process and a client id, and works in one of a topic's groups. So a commit comes
+// from the lane's owner, and passes only events that one of its caller's connections was sent, or that are listed as rejected.
 //
 // It is a pure core, with no goroutine, clock or dependence on map order. The caller makes one call at a
 // time, and after any call that changes lanes, hands back those that Releases returns.
@@ -24,7 +24,6 @@ type Consumer struct {
 	assigned []int32
 	reported []int32 // the lanes that a KIP-848 client last said it has
 	started  bool    // its worker has had a lane, or its client an assignment
-	own      uint64  // the last of its lanes', since most clients fetch all on one connection
 }
 
 // Held is one epoch of a lane, as a consumer's worker has it.
@@ -44,6 +43,8 @@ type lane struct {
 	grantedAt time.Time
 	// withheld leaves it out of the next assignment, so that the client drops its position.
 	withheld bool
+	// recalled says that the client is to let go of it and start again, and may commit until then.
+	recalled bool
 	opened   bool // its caller has fetched it since the grant
 	trail
 }
@@ -54,7 +55,7 @@ func (l *lane) granted() bool { return l.Epoch != 0 && l.grantedIn == l.Epoch }
 // due reports whether the client should have the lane. One that it has without a grant is left out
 // until it has let go, so that it starts again from the committed offset.
 func (l *lane) due() bool {
-	return l.Epoch != 0 && !l.Wanted && !l.withheld && (l.granted() || !l.claimed)
+	return l.Epoch != 0 && !l.Wanted && !l.withheld && (l.granted() && !l.recalled || !l.claimed)
 }
 
 // New returns a consumer with no lanes.
@@ -120,8 +121,10 @@ func (c *Consumer) assign(now time.Time) {
 			if !l.granted() {
 				l.grantedIn, l.since = l.Epoch, c.generation
 			}
-			l.claimed, l.opened, l.grantedAt = true, false, now
-			l.leaps = slices.DeleteFunc(l.leaps, func(one leap) bool { return !one.judged })
+			if l.recalled {
+				l.forget()
+			}
+			l.claimed, l.opened, l.recalled, l.wait, l.grantedAt = true, false, false, wait{}, now
 			if !l.sentBackAt.IsZero() {
 				l.pause, l.sentBackAt = min(max(l.pause, 2*now.Sub(l.sentBackAt)), maxSendBackPause), time.Time{}
 			}

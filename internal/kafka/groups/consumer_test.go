@@ -90,7 +90,7 @@ func TestSlowClientThatInsistsOnACommitGetsToFetch(t *testing.T) {
 					t.Fatalf("it has had to start %d times, and has yet to fetch", grants)
 				}
 			}
-			c.Sent(0, 0, 1)
+			c.Sent(1, 0, 0, 1)
 			if _, err := c.Commit(now, generation, 0, 1, false); err != nil {
 				t.Error(err)
 			}

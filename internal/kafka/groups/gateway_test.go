@@ -42,6 +42,8 @@ type member struct {
 
 	// These are the judge's own record.
 	sent, rejected, sentWhenRejected map[place]bool
+	last                             [lanes]uint64 // the connection that was last served
+	sentToLast                       [lanes]map[uint64]bool
 }
 
 type order struct {
@@ -176,7 +178,7 @@ func (m *member) commit(generation int32, t told, done func()) {
 				if offset >= m.ends[t.lane] {
 					m.broken("a commit of %v would reject events that are yet to come", t.place)
 				}
-				m.sentWhenRejected[place{t.lane, offset}] = m.sent[place{t.lane, offset}]
+				m.sentWhenRejected[place{t.lane, offset}] = m.sentToLast[t.lane][offset]
 			}
 		}
 		m.orders = append(m.orders, &order{o, l, done})
@@ -184,8 +186,8 @@ func (m *member) commit(generation int32, t told, done func()) {
 	m.follow()
 }
 
-// fetch returns how many events a caller is sent.
-func (g *gateway) fetch(caller int, from place) (count uint64) {
+// fetch returns how many events a caller is sent, and whether they count for a consumer.
+func (g *gateway) fetch(caller int, connection uint64, from place) (count uint64, counts bool) {
 	var owners, leased []*member
 	standing := groups.Outside
 	for _, m := range g.members {
@@ -198,29 +200,39 @@ func (g *gateway) fetch(caller int, from place) (count uint64) {
 		}
 		own := m.state.Standing(from.lane, has)
 		if standing = max(standing, own); own == groups.Owner {
-			owners = append(owners, m)
+			if admitted, _ := m.state.Admit(g.Now(), connection, from.lane, from.offset, g.allowSkips); admitted {
+				owners = append(owners, m)
+			}
 		}
 	}
-	if standing == groups.Lapsed || from.offset > g.ends[from.lane] {
-		return 0
+	if standing != groups.Outside && len(owners) == 0 || from.offset > g.ends[from.lane] {
+		return 0, false
 	}
 	count = min(g.ends[from.lane]-from.offset, 1+g.Rand().Uint64N(4))
 	for _, m := range owners {
-		m.state.Sent(from.lane, from.offset, from.offset+count)
+		m.state.Sent(connection, from.lane, from.offset, from.offset+count)
+		if m.last[from.lane] != connection {
+			m.last[from.lane], m.sentToLast[from.lane] = connection, map[uint64]bool{}
+		}
+		for i := range count {
+			m.sentToLast[from.lane][from.offset+i] = true
+		}
 	}
 	for _, m := range leased {
 		for i := range count {
 			m.sent[place{from.lane, from.offset + i}] = true
 		}
 	}
-	return count
+	return count, len(owners) > 0
 }
 
 // startReader has a program outside the group read here and there, with the client id that consumers share.
 func (g *gateway) startReader() {
 	g.every(time.Second, func() bool {
-		if number := g.Rand().Int32N(lanes); g.process.Alive() {
-			g.fetch(0, place{number, g.ends[number] - min(g.ends[number], g.Rand().Uint64N(20))})
+		number, connection := g.Rand().Int32N(lanes), g.Rand().Uint64()
+		at := place{number, g.ends[number] - min(g.ends[number], g.Rand().Uint64N(20))}
+		for count := uint64(1); g.process.Alive() && count > 0; at.offset += count {
+			count, _ = g.fetch(0, connection, at)
 		}
 		return !g.calm
 	})

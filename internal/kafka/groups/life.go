@@ -43,6 +43,9 @@ func (l *life) HungUp(now time.Time, connection uint64) {
 	}
 }
 
+// HasHungUp reports whether the client has yet to come back since its connection ended.
+func (l *life) HasHungUp() bool { return !l.hungUp.IsZero() }
+
 func (l *life) beatAt(now time.Time, behind bool) {
 	if !l.lastBeat.IsZero() {
 		// One early beat must not make the client look quicker than it is.

@@ -63,7 +63,7 @@ func (w *world) credit(m *member, number uint32, from, to uint64) {
 	for offset := from; offset < to; offset++ {
 		switch at := (place{int32(number), offset}); {
 		case m.rejected[at] && (!w.allowSkips || m.sentWhenRejected[at]):
-			w.broken("%v is listed as rejected, though it was sent or the group allows no skips", at)
+			w.broken("%v is listed as rejected, though the connection that passed it was sent it, or the group allows no skips", at)
 		case !m.rejected[at] && !m.sent[at]:
 			w.broken("%v is committed, and was not sent to the owner's caller under its lease", at)
 		case !w.seeking && !m.client.handled[at]:
