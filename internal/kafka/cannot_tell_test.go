@@ -34,12 +34,6 @@ func TestANewPaymentThatEqualsTheLastFromBeforeASplitIsStored(t *testing.T) {
 	})
 }
 
-// The library asks just so as it starts.
-func TestEndsThatASaramaProgramAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged(t *testing.T) {
-	known.Bug(t)
-	askEndsOfNewLanes(t, "sarama")
-}
-
 func TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpochAfterARestart(t *testing.T) {
 	known.Bug(t)
 	openEpochWithoutReading(t, (*rig).crash)
@@ -67,9 +61,4 @@ func TestKafkaJSGetsNoFatalRefusalAfterASlowHandlerOrManyRetries(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestEndsThatAClientWithNoNameAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged(t *testing.T) {
-	known.Bug(t)
-	askEndsOfNewLanes(t, "")
 }

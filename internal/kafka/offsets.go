@@ -28,10 +28,9 @@ type offsetAnswers []*kmsg.ListOffsetsResponseTopicPartition
 // listOffsets asks the cluster once for each topic and time in a request.
 func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *kmsg.ListOffsetsResponse) error {
 	const maxTimes = 512
-	oldest := time.Now()
 	if len(q.Topics) == 1 && len(q.Topics[0].Partitions) == 1 {
 		defer c.walk.step()()
-		oldest = c.oldestFor(q.Topics[0].Topic, q.Topics[0].Partitions[0])
+		c.hearFromOpener(q.Topics[0].Topic, q.Topics[0].Partitions[0].Partition)
 	}
 	wanted := map[topicTime]offsetAnswers{}
 	for _, asked := range q.Topics {
@@ -50,7 +49,7 @@ func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *km
 		}
 	}
 	for at, answers := range wanted {
-		err := c.findOffsets(ctx, at, oldest, answers)
+		err := c.findOffsets(ctx, at, answers)
 		err = cmp.Or(c.catalog.follow(ctx), err)
 		code := c.code(ofTopics, err)
 		for _, a := range answers {
@@ -66,38 +65,33 @@ func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *km
 	return nil
 }
 
-// oldestFor returns how old the answer to a question about one lane may be. sarama asks two for each new lane, and
-// would lose them all if each took a block. Its heartbeats wait behind those, on the same connection.
-func (c call) oldestFor(topic string, p kmsg.ListOffsetsRequestTopicPartition) time.Time {
-	oldest := time.Now()
-	if p.Timestamp == earliest && c.walk.underWay() {
-		oldest = oldest.Add(-walkPause) // retention can overtake any answer
-	}
-	if c.member == nil || c.member.Topic != topic || !c.mayBeSarama() {
-		return oldest
-	}
-	c.member.Do(func(state *groups.Consumer, now time.Time) {
-		if granted, ok := state.Opening(p.Partition); ok {
-			if state.Heard(now, c.number); c.walk.isNew(p) && c.walk.steps > walkAfter {
-				oldest = now.Add(-min(now.Sub(granted), endsMaxAge))
+// hearFromOpener keeps a consumer alive while it asks about its new lanes. sarama's heartbeats wait behind those questions.
+func (c call) hearFromOpener(topic string, lane int32) {
+	if c.member != nil && c.member.Topic == topic {
+		c.member.Do(func(state *groups.Consumer, now time.Time) {
+			if state.Opening(lane) {
+				state.Heard(now, c.number)
 			}
-		}
-	})
-	return oldest
+		})
+	}
 }
 
-func (c call) findOffsets(ctx context.Context, at topicTime, oldest time.Time, answers offsetAnswers) error {
+func (c call) findOffsets(ctx context.Context, at topicTime, answers offsetAnswers) error {
 	if at.millis >= 0 {
 		return c.findRecords(ctx, at, answers)
 	}
-	ranges, err := at.topic.ranges.since(ctx, oldest)
+	var lanes []uint32
+	for _, a := range answers {
+		lanes = append(lanes, uint32(a.Partition))
+	}
+	ranges, err := c.catalog.currentRanges(ctx, at.topic, lanes)
 	if err != nil {
 		return err
 	}
 	archived, own := at.topic.archived(c.Clients.Next()), c.consumers.Of(c.caller(), at.topic.name)
-	for _, a := range answers {
-		if a.Offset = int64(rangeOf(ranges, a.Partition).Start); at.millis == latest {
-			a.Offset = int64(rangeOf(ranges, a.Partition).End)
+	for i, a := range answers {
+		if a.Offset = int64(ranges[i].Start); at.millis == latest {
+			a.Offset = int64(ranges[i].End)
 		} else if archived {
 			a.Offset = int64(own.Earliest(a.Partition, uint64(a.Offset)))
 		}
@@ -131,28 +125,15 @@ const (
 type walk struct {
 	steps int
 	last  time.Time // when the last was answered
-	asked map[question]bool
 }
 
 // step counts a question, and returns the function that notes its answer.
 func (w *walk) step() (answered func()) {
 	if time.Since(w.last) >= walkPause {
-		w.steps, w.asked = 0, map[question]bool{}
+		w.steps = 0
 	}
 	w.steps++
 	return func() { w.last = time.Now() }
-}
-
-type question struct {
-	lane int32
-	end  bool
-}
-
-// isNew is false of a question that the walk has had, which is then a program's own.
-func (w *walk) isNew(p kmsg.ListOffsetsRequestTopicPartition) bool {
-	q := question{p.Partition, p.Timestamp == latest}
-	defer func() { w.asked[q] = true }()
-	return !w.asked[q]
 }
 
 // underWay reports whether more questions are likely to be waiting for the connection.

@@ -199,23 +199,44 @@ func TestLookUpByTimeFindsARecordOfAProducerWhoseClockIsAhead(t *testing.T) {
 	})
 }
 
-// Another thread of the client may have had an append acknowledged before any of these, though they come with no pause.
-func TestEachQuestionAboutAnEndOutsideGroupsIsPutToTheCluster(t *testing.T) {
+// sarama asks so as it starts. While a broker is down or behind, the others' answers do.
+func TestQuestionsAboutEndsTakeNoBlockAndCoverWhatWasJustAcknowledged(t *testing.T) {
+	for name, disturb := range map[string]func(*rig){
+		"all are well":     func(*rig) {},
+		"a broker is down": func(r *rig) { must(0, r.cluster.StopBroker(3))(r) },
+	} {
+		madeup.Run(t, name, func(t *testing.T) {
+			const lanes = 128
+			r := newRig(t, tallytest.Config{Lanes: lanes})
+			disturb(r)
+			w, p := r.dial("c"), r.dial("p")
+			for lane := range int32(16) {
+				wantOffset(t, p.produce(-1, lane, -1, "a"), 0)
+				if got := w.listOffset(lane, -1).Offset; got != 1 {
+					t.Errorf("lane %d ends at %d", lane, got)
+				}
+			}
+			before := r.nextBlock()
+			for lane := range int32(lanes) {
+				if start, end := w.listOffset(lane, -2).Offset, w.listOffset(lane, -1).Offset; start != 0 || (end == 1) != (lane < 16) {
+					t.Errorf("lane %d has the range [%d, %d)", lane, start, end)
+				}
+			}
+			if blocks := r.nextBlock() - before; blocks > lanes/8 {
+				t.Errorf("%d questions took %d blocks", 2*lanes, blocks)
+			}
+		})
+	}
+}
+
+// The two that are left cannot know what the others have decided.
+func TestNoEndIsGivenWithoutAQuorum(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		const lanes = 40
-		r := newRig(t, tallytest.Config{Lanes: lanes})
-		w, before := r.dial("c"), r.nextBlock()
-		for lane := range int32(lanes) {
-			w.send(&kmsg.ListOffsetsRequest{Version: 5, Topics: []kmsg.ListOffsetsRequestTopic{
-				{Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Partition: lane, Timestamp: -1}}},
-			}})
-		}
-		for range lanes {
-			w.receive(&kmsg.ListOffsetsResponse{Version: 5})
-		}
-		if blocks := r.nextBlock() - before; blocks < lanes {
-			t.Errorf("%d questions took %d blocks, so some shared an answer", lanes, blocks)
-		}
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly, func(r *rig) { r.config.Timeout = 3 * time.Second })
+		w := r.dial("c")
+		r.fill(0, make([]tallylog.Event, 20)...)
+		eventually(t, "it is answered", func() bool { return w.askOffset(0, -1).ErrorCode == 0 })
+		r.duringOutage(func() { wantCode(t, w.askOffset(0, -1).ErrorCode, kerr.NotLeaderForPartition) })
 	})
 }
 
@@ -239,7 +260,7 @@ func TestEndOfANewlyAssignedLaneCoversWhatWasJustAcknowledged(t *testing.T) {
 }
 
 // sarama asks for each lane's end and start in a request of its own, and a fetch holds its connection meanwhile.
-func TestConsumersQuestionsAboutItsNewLanesShareAnswersAndWaitForNoFetch(t *testing.T) {
+func TestConsumersQuestionsAboutItsNewLanesWaitForNoBlockAndNoFetch(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		const lanes = 128
 		r := newRig(t, tallytest.Config{Lanes: lanes})
@@ -249,7 +270,7 @@ func TestConsumersQuestionsAboutItsNewLanesShareAnswersAndWaitForNoFetch(t *test
 		c.lanes = nil
 		c.rejoin()
 		began := time.Now()
-		c.listOffset(0, -1)
+		r.nextBlock()
 		block := time.Since(began)
 		for lane := range int32(lanes) {
 			if end := c.listOffset(lane, -1).Offset; (end == 1) != (lane == 1) {
@@ -259,13 +280,15 @@ func TestConsumersQuestionsAboutItsNewLanesShareAnswersAndWaitForNoFetch(t *test
 		}
 		c.fetch(0, 1, patience)
 		if took := time.Since(began); took > lanes*block/4+50*time.Millisecond {
-			t.Errorf("all took %v, and one question %v", took, block)
+			t.Errorf("all took %v, and one block %v", took, block)
 		}
 	})
 }
 
 func TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged(t *testing.T) {
-	askEndsOfNewLanes(t, "kgo")
+	for _, software := range []string{"kgo", "sarama", ""} {
+		t.Run(software, func(t *testing.T) { askEndsOfNewLanes(t, software) })
+	}
 }
 
 func askEndsOfNewLanes(t *testing.T, software string) {

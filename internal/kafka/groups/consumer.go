@@ -183,10 +183,8 @@ func (c *Consumer) Reconcile(now time.Time, seen int32, owned []int32) (lanes []
 	return c.assigned, c.generation
 }
 
-// Opening returns when the client was told of a lane, if its caller has not fetched it since.
-func (c *Consumer) Opening(number int32) (since time.Time, ok bool) {
-	if l := c.lanes[number]; l != nil && l.claimed && l.granted() && !l.opened {
-		return l.grantedAt, true
-	}
-	return time.Time{}, false
+// Opening reports whether the client has been told of a lane, and its caller has not fetched it since.
+func (c *Consumer) Opening(number int32) bool {
+	l := c.lanes[number]
+	return l != nil && l.claimed && l.granted() && !l.opened
 }

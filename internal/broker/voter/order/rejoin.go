@@ -136,6 +136,7 @@ func (o *Order) isFirstLeader() bool { return o.height() == 1 && o.core.Leader()
 func (o *Order) startVoting(why string) {
 	o.cfg.Log.Info("voting", "height", o.height(), "because", why)
 	o.voting, o.rejoin.voted = true, true
+	o.assumeAccepts()
 	o.core.StartVoting()
 	o.ping(o.pingFrame())
 	o.publish()

@@ -59,6 +59,8 @@ type Config struct {
 	// Credential signs the requests that Submit offers for ordering.
 	Credential *identity.Credential
 	Submit     func(*identity.Request)
+	// Accepted returns a height above which the broker has sent no ACCEPT, if it knows one.
+	Accepted func() (height uint64, known bool)
 	// Recoveries, if set, returns those of the last executed block, from any goroutine.
 	Recoveries func() control.Recoveries
 }
@@ -71,6 +73,7 @@ type Server struct {
 	// A slow bucket must not hold up queries of what is kept.
 	kept, archived line
 	renewals       renewals
+	unexecuted     unexecuted
 	meterOf        func(wire.MemberID) fair.Meter
 }
 
@@ -105,7 +108,11 @@ func New(cfg Config) *Server {
 }
 
 // Executed takes each block's height, once History has the block. It is safe from any loop.
-func (s *Server) Executed(height uint64) { s.executed.Store(height) }
+func (s *Server) Executed(height uint64) {
+	if s.executed.Store(height); s.unexecuted.any.Load() {
+		s.cfg.Loop.Post(s.enqueueExecuted)
+	}
+}
 
 func (s *Server) accept(conn transport.Conn) transport.Handler {
 	meter := s.meterOf(conn.Peer().Member)
@@ -119,6 +126,8 @@ func (s *Server) accept(conn transport.Conn) transport.Handler {
 		j := job{line: &s.kept, conn: conn, call: call, charge: chargeFor(1+len(call.GetQuery().GetRenew().GetAttestations()), size)}
 		if call.GetQuery().GetRenew() != nil {
 			return func() { s.awaitPing(j) }, err
+		} else if call.GetQuery().GetRanges() != nil {
+			return func() { s.awaitAccepted(j) }, err
 		}
 		return func() { s.enqueue(j) }, err
 	}})
@@ -233,6 +242,11 @@ func (s *Server) answer(h History, peer identity.Peer, query *wire.Query, bundle
 		return s.offsets(h, q.Offsets, func(id lane.ID) (uint64, error) { return offsetAt(h, q.Offsets, id) })
 	case *wire.Query_Ends:
 		return s.ends(peer, query.Height, q.Ends)
+	case *wire.Query_Ranges:
+		if denial := s.deny(peer, wire.TopicID(q.Ranges.GetTopic()), historyRoles); denial != nil {
+			return denial, nil
+		}
+		return s.ranges(wire.TopicID(q.Ranges.GetTopic()), q.Ranges.GetLanes())
 	case *wire.Query_Records:
 		return s.records(h, peer, query.Height, q.Records)
 	case *wire.Query_Event:
