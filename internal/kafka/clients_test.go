@@ -404,9 +404,9 @@ func TestKcatFromTheEndSkipsNothingForItsGroup(t *testing.T) {
 	r := newRig(t, tallytest.Config{Lanes: 1})
 	r.fill(0, make([]tallylog.Event, 100)...)
 	launch(r, r.kcat("-q", "-o", "end", "-X", "heartbeat.interval.ms=200", "-X", "auto.commit.interval.ms=200", "-G", group, topic), func(any) {})
-	eventually(t, "a commit is refused for good", func() bool {
+	eventually(t, "its fetch is refused", func() bool {
 		r.fill(0, tallylog.Event{})
-		return r.metric("errors_total POLICY_VIOLATION") > 0
+		return r.metric("errors_total TOPIC_AUTHORIZATION_FAILED") > 0
 	})
 	r.wantCommitted(0)
 }
