@@ -259,7 +259,7 @@ func (j *journal) had(program string, lane int, offset uint64) bool {
 	return slices.ContainsFunc(j.runs[check.Owner{Lane: uint32(lane), Worker: program}], func(run *check.Tenure) bool { return run.From <= offset && offset < run.To })
 }
 
-// churn runs a family through joins, a leave, a kill and a crash of the gateway, beside
+// churn runs a family through joins, a leave, a kill, a crash of the gateway and broken connections, beside
 // a Go worker and with two lying brokers, and has the checker judge what it saw.
 // It keeps real time, since classic groups' clients wait for mutexes, which would stop made-up time.
 func churn(t *testing.T, f family) {
@@ -290,6 +290,8 @@ func churnNow(t *testing.T, f family) {
 	leaveA()
 	j.await("b", "c", "go")
 	j.crash()
+	j.await("b", "c", "go")
+	j.answers.closeAll()
 	j.await("b", "c", "go")
 	killB()
 	j.await("c", "go")

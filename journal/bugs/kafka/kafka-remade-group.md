@@ -1,8 +1,20 @@
 # Kafka consumers went on in a group that was deleted and made again
 
+**The fix.** A consumer may join by a name alone only if that has never stood for another group. Otherwise it gives `NAME@ID`, which only a program that was set up anew does. The tags in member ids and epochs, the minute's wait and two traces are gone. A KafkaJS consumer that was cut off for 75 s had handled all 20 payments twice, and now stops with `INVALID_GROUP_ID` after 20.
+
+**The same mistake elsewhere.** A short name can also pass between a member's own group and a voted one. And a member's deleted groups shared one entry, so after any deletion every later name of its own would have needed an id. Under the seventh rules that entry has a Bloom filter of 1 KiB, and a voted group lists the members who had its name. An entry for each name lost on paper, since a member could add them for ever, and a bounded list would in the end make every name count as used.
+
+**An option that lost, on paper.** The answer to FindCoordinator has room for the id, where a classic join's has none. But a consumer that is refused there never hears that it is no member, and goes on fetching as a reader. So a classic consumer's id is in the gateway's log.
+
+**Tests.** Those of `deleted_group_test.go`. `TestAConsumerThatDroppedItsMemberIDIsNotLedIntoAGroupThatWasMadeAgain` took over the marked test's minute, which failed before. `TestAnEpochBeginsWithAZeroByteInEveryGroup` went with the tags, since epochs count from 1 again.
+
+**Cost.** A program that was stopped on purpose needs the id too. Nothing shows which own groups were deleted before the seventh rules. That member's later own groups all need ids, and a voted group that takes such a name needs none.
+
+## The first fix
+
 This is row K5 of the list of known faults. An independent reviewer of the journal (a model) found it. A gateway with `--unknown-groups` that had restarted even made the group again for them.
 
-**The fix.** A classic member id ends with its group's id, and a KIP-848 epoch has one of 509 tags of it in its high bits. A client shows that as it is told that it is no member, so it still drops its lanes, which the failed attempt below did not bring about. Its caller is then refused any other group of that name, until it has not asked for a minute.
+A classic member id ends with its group's id, and a KIP-848 epoch has one of 509 tags of it in its high bits. A client shows that as it is told that it is no member, so it still drops its lanes, which the failed attempt below did not bring about. Its caller is then refused any other group of that name, until it has not asked for a minute.
 
 **Tests.** Those of `deleted_group_test.go` failed before. On real processes, librdkafka's eager and cooperative consumers reported the refusal, and got none of the events that were appended after it.
 
@@ -12,7 +24,7 @@ This is row K5 of the list of known faults. An independent reviewer of the journ
 
 A join takes two blocks more, and a client id's first up to four. A program that was stopped on purpose is refused too at a new gateway, for a day, and so is another with its client id.
 
-**What is open.** A consumer that drops its id is still let in by a gateway that has met its client id, and has not refused that within a minute. So it is if a namesake has joined the new group. One that is cut off looks like one that was stopped. `TestAConsumerThatIsCutOffForAMinuteIsNotLedIntoAGroupThatWasMadeAgain` is marked.
+**What that left open.** A consumer that drops its id is still let in by a gateway that has met its client id, and has not refused that within a minute. So it is if a namesake has joined the new group. One that is cut off looks like one that was stopped. `TestAConsumerThatIsCutOffForAMinuteIsNotLedIntoAGroupThatWasMadeAgain` is marked.
 
 ## An argument that no fix can exist
 

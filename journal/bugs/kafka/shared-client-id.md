@@ -1,5 +1,7 @@
 # A consumer committed past events that only another program had fetched
 
+**Closed** by [serving each connection from the committed offset](../../decisions/kafka-one-connection.md). The rules about leaps, and their tests, are gone.
+
 This is row K3 of the list of known faults. An independent reviewer of the journal (a model) found it. An independent tester of clients (a model) found its sibling with certificates.
 
 **How it showed.** A consumer began at offset 100 by mistake, and someone read the topic with kcat. Both had librdkafka's default client id, so the commit of 101 passed. So it did for two certificates with one subject and other alternative names.

@@ -1,5 +1,7 @@
 # The Kafka gateway gave a lane's end from before an acknowledged append
 
+**Closed** by [ends from a quorum's answers](../../decisions/ends-without-a-block.md). No question shares an earlier answer now.
+
 This is row K6 of the list of known faults. An independent reviewer of the journal (a model) found it. It is the exception that the first fix, below, left.
 
 **The fix.** A consumer's question shares an answer only after four others with no pause, and only if it has not asked the same in that run. `TestEndOfANewlyAssignedLaneCoversWhatWasJustAcknowledged` failed before. A sarama consumer starts up to four blocks later.
