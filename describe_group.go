@@ -31,6 +31,34 @@ type GroupInfo struct {
 	Overtaken bool
 }
 
+// GroupState says what keeps a group from handling events, if anything does.
+type GroupState string
+
+// A group is in the first of these that holds.
+const (
+	GroupOvertaken  GroupState = "overtaken"  // as in GroupInfo
+	GroupFinished   GroupState = "finished"   // every lane has reached the group's end
+	GroupUnattended GroupState = "unattended" // it has events to handle, and no workers
+	GroupPaused     GroupState = "paused"     // some or all of its unfinished lanes are
+	GroupActive     GroupState = "active"
+)
+
+// State is the verdict that the commands and the console show.
+func (g *GroupInfo) State() GroupState {
+	some := func(test func(GroupLane) bool) bool { return slices.ContainsFunc(g.Lanes, test) }
+	switch {
+	case g.Overtaken:
+		return GroupOvertaken
+	case len(g.Lanes) > 0 && !some(func(l GroupLane) bool { return !l.Finished }):
+		return GroupFinished
+	case len(g.Workers) == 0 && some(func(l GroupLane) bool { return l.Committed < l.End && !l.Paused && l.WaitsFor == nil }):
+		return GroupUnattended
+	case some(func(l GroupLane) bool { return l.Paused && !l.Finished }):
+		return GroupPaused
+	}
+	return GroupActive
+}
+
 // CatchesUpIn is how long the group would need for its uncommitted events at its present rates.
 // It reports false if the group is not gaining.
 func (g *GroupInfo) CatchesUpIn() (time.Duration, bool) {
@@ -62,6 +90,10 @@ type GroupLane struct {
 	// Paused says that the lane is granted to nobody, by vote or since enough members ask. PauseAskedBy names those that do.
 	Paused       bool
 	PauseAskedBy []string
+	// PausedByVote says that only another vote resumes it.
+	PausedByVote bool
+	// Finished says that it has reached the end of a group that has one.
+	Finished bool
 }
 
 // Late reports whether an event has waited so long in a lane that is neither paused nor waiting for its parent.
@@ -112,11 +144,16 @@ func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error)
 	}
 	g := &GroupInfo{ID: info.GetIdentity().GetId(), Version: info.GetVersion(), Overtaken: info.GetOvertaken()}
 	g.ArrivalRate, g.CommitRate = float64(info.GetArrivalRate())/group.RatePeriod.Seconds(), float64(info.GetCommitRate())/group.RatePeriod.Seconds()
+	config := c.conn.Cluster().Group(name)
+	until, voted := identity.BoundsOf(config).Until, lane.Set(config.GetPaused())
 	for number, l := range info.GetLanes() {
 		g.Lanes = append(g.Lanes, GroupLane{
-			Lane: number, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: l.End,
-			Lag: time.Duration(l.Lag), Moving: causeOf(l.Moving), Trouble: l.Trouble, Paused: l.Paused,
+			Lane: number, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: l.End, Moving: causeOf(l.Moving), Trouble: l.Trouble,
+			Paused: l.Paused, PausedByVote: l.Paused && voted.Has(number), Finished: len(until) > 0 && l.Committed >= lane.At(until, number),
 		})
+		if l.Committed < l.End { // or the age is that of an event past the group's end
+			g.Lanes[number].Lag = time.Duration(l.Lag)
+		}
 		for _, member := range l.Pausers {
 			g.Lanes[number].PauseAskedBy = append(g.Lanes[number].PauseAskedBy, memberName(member))
 		}
@@ -154,8 +191,12 @@ func (c *Client) describeGroup(ctx context.Context, name string) (*wire.Result, 
 		return nil, err
 	}
 	result, err := c.submitDescribe(ctx, &wire.DescribeGroup{Group: name})
-	// Only its member's workers are told when an own group is made again.
-	if own := c.conn.Cluster().OwnGroup(name); err == nil && own != nil && own.Id != result.GetGroup().GetInfo().GetIdentity().GetId() {
+	if err != nil {
+		return nil, err
+	}
+	// The answers named their configuration. But only its member's workers are told when an own group is made again.
+	own := c.conn.Cluster().OwnGroup(name)
+	if c.conn.Stale(ctx) || own != nil && own.Id != result.GetGroup().GetInfo().GetIdentity().GetId() {
 		_, err = c.conn.Describe(ctx)
 	}
 	return result, err

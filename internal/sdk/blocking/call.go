@@ -98,6 +98,15 @@ func (c *Conn) Describe(ctx context.Context) (*wire.ClusterInfo, error) {
 	})
 }
 
+// Stale reports whether the brokers may follow a later configuration than the client has.
+func (c *Conn) Stale(ctx context.Context) bool {
+	stale, err := AwaitOutcome(ctx, c, func(done func(bool, error)) func() {
+		done(c.Core.Stale(), nil)
+		return nil
+	})
+	return stale || err != nil
+}
+
 // Topic finds one by name.
 func (c *Conn) Topic(ctx context.Context, name string) (*wire.Topic, error) {
 	return lookUp(ctx, c, "topic", name, (*identity.Cluster).TopicNamed)

@@ -18,7 +18,8 @@ func (a *app) group() *cobra.Command {
 // groupSummary has no activity if the profile may not read the group's topic.
 type groupSummary struct {
 	tallylog.GroupConfig
-	Workers *int `json:"workers,omitempty"`
+	Workers *int                `json:"workers,omitempty"`
+	State   tallylog.GroupState `json:"state,omitempty"`
 	*lagView
 }
 
@@ -36,7 +37,7 @@ func (a *app) groupList() *cobra.Command {
 					if g.Workers == nil {
 						t.row(g.Name, g.Topic, "-", "-", "-", g.Copies, g.Members)
 					} else {
-						t.row(g.Name, g.Topic, *g.Workers, g.Lag, g.LagSeconds, g.Copies, g.Members)
+						t.row(g.Name, g.Topic, *g.Workers, g.Lag, g.LagSeconds, g.Copies, g.Members, stateRemark(g.State))
 					}
 				}
 			})
@@ -55,7 +56,7 @@ func summariseGroups(ctx context.Context, c *tallylog.Client) ([]groupSummary, e
 		info, err := c.DescribeGroup(ctx, g.Name)
 		if err == nil {
 			v := newGroupView(info)
-			summaries[i].Workers, summaries[i].lagView = new(len(v.Workers)), &v.lagView
+			summaries[i].Workers, summaries[i].State, summaries[i].lagView = new(len(v.Workers)), v.State, &v.lagView
 		} else if !errors.Is(err, tallylog.ErrDenied) && !errors.Is(err, tallylog.ErrNotFound) {
 			return nil, err
 		}

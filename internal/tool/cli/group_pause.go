@@ -62,6 +62,8 @@ type pausesView struct {
 	Paused  []int    `json:"paused"`
 	Asked   []int    `json:"asked"`
 	AskedBy []string `json:"asked_by"`
+	// ByVote says that a vote holds some of the paused lanes.
+	ByVote bool `json:"by_vote"`
 }
 
 // awaitPauses returns once no paused lane has an owner.
@@ -71,10 +73,10 @@ func awaitPauses(ctx context.Context, c *tallylog.Client, group string) (v pause
 		if err != nil || slices.ContainsFunc(info.Lanes, func(l tallylog.GroupLane) bool { return l.Paused && l.Owner != 0 }) {
 			return false, err
 		}
-		v = pausesView{[]int{}, []int{}, []string{}}
+		v = pausesView{[]int{}, []int{}, []string{}, false}
 		for _, l := range info.Lanes {
 			if v.AskedBy = append(v.AskedBy, l.PauseAskedBy...); l.Paused {
-				v.Paused = append(v.Paused, l.Lane)
+				v.Paused, v.ByVote = append(v.Paused, l.Lane), v.ByVote || l.PausedByVote
 			} else if len(l.PauseAskedBy) > 0 {
 				v.Asked = append(v.Asked, l.Lane)
 			}
@@ -91,7 +93,7 @@ func (v pausesView) print(t *table) {
 	show := func(lanes []int) string {
 		return english.Plural(len(lanes), "lane", "") + when(len(lanes) > 0 && len(lanes) <= listed, fmt.Sprint(" ", lanes))
 	}
-	t.row("paused", show(v.Paused)+when(len(v.Paused) > 0 && len(v.AskedBy) == 0, ", by a vote, which group resume --vote undoes"))
+	t.row("paused", show(v.Paused)+when(v.ByVote, ", by a vote, which group resume --vote undoes"))
 	if len(v.Asked) > 0 {
 		t.row("too few ask", show(v.Asked))
 	}

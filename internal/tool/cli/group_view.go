@@ -15,8 +15,9 @@ import (
 const backlogAge = seconds(3 * time.Second)
 
 type groupView struct {
-	ID      uint64 `json:"id"`
-	Version uint64 `json:"version"`
+	ID      uint64              `json:"id"`
+	Version uint64              `json:"version"`
+	State   tallylog.GroupState `json:"state"`
 	lagView
 	Lanes     []groupLaneView `json:"lanes"`
 	Workers   []workerView    `json:"workers"`
@@ -62,6 +63,8 @@ type groupLaneView struct {
 	WaitsFor     *positionView  `json:"waits_for,omitempty"`
 	Paused       bool           `json:"paused,omitempty"`
 	PauseAskedBy []string       `json:"pause_asked_by,omitempty"`
+	PausedByVote bool           `json:"paused_by_vote,omitempty"`
+	Finished     bool           `json:"finished,omitempty"`
 }
 
 type positionView struct {
@@ -70,7 +73,10 @@ type positionView struct {
 }
 
 func (l groupLaneView) remarks() string {
-	remarks := when(l.Moving != "", fmt.Sprintf("moving (%s) ", l.Moving)) + when(l.Paused, "paused ") +
+	if l.Finished {
+		return "finished"
+	}
+	remarks := when(l.Moving != "", fmt.Sprintf("moving (%s) ", l.Moving)) + when(l.Paused, "paused ") + when(l.PausedByVote, "by a vote ") +
 		when(len(l.PauseAskedBy) > 0, fmt.Sprintf("(pause asked by %s) ", strings.Join(l.PauseAskedBy, ", ")))
 	if l.WaitsFor != nil {
 		remarks += fmt.Sprintf("waits for lane %d to reach offset %d", l.WaitsFor.Lane, l.WaitsFor.Offset)
@@ -119,14 +125,17 @@ type penaltyView struct {
 }
 
 func newGroupView(info *tallylog.GroupInfo) groupView {
-	v := groupView{ID: info.ID, Version: info.Version, Workers: make([]workerView, len(info.Workers)), Penalties: []penaltyView{}}
+	v := groupView{ID: info.ID, Version: info.Version, State: info.State(), Workers: make([]workerView, len(info.Workers)), Penalties: []penaltyView{}}
 	workers := make(map[uint64]*workerView)
 	for i, w := range info.Workers {
 		v.Workers[i] = workerView{ID: w.ID, Member: w.Member, Name: w.Name, Leaving: w.Leaving, Unheard: w.Unheard}
 		workers[w.ID] = &v.Workers[i]
 	}
 	for _, l := range info.Lanes {
-		lane := groupLaneView{l.Lane, nil, l.Epoch, l.Committed, l.End, lagView{l.End - l.Committed, seconds(l.Lag)}, l.Moving, l.Trouble, (*positionView)(l.WaitsFor), l.Paused, l.PauseAskedBy}
+		lane := groupLaneView{
+			l.Lane, nil, l.Epoch, l.Committed, l.End, lagView{l.End - l.Committed, seconds(l.Lag)},
+			l.Moving, l.Trouble, (*positionView)(l.WaitsFor), l.Paused, l.PauseAskedBy, l.PausedByVote, l.Finished,
+		}
 		if owner := workers[l.Owner]; owner != nil {
 			lane.Owner = &owner.ID
 			owner.Lanes++
@@ -195,5 +204,7 @@ func (v groupView) print(t *table) {
 		left = v.CatchesUpIn.String()
 	}
 	t.section("VERSION", "WORKERS", "LAG", "OLDEST", "ARRIVING", "COMMITTING", "CATCHES UP IN")
-	t.row(v.Version, workers, v.Lag, v.LagSeconds, fmt.Sprintf("%.0f/s", v.ArrivalRate), fmt.Sprintf("%.0f/s", v.CommitRate), cmp.Or(left, "-"))
+	t.row(v.Version, workers, v.Lag, v.LagSeconds, fmt.Sprintf("%.0f/s", v.ArrivalRate), fmt.Sprintf("%.0f/s", v.CommitRate), cmp.Or(left, "-"), stateRemark(v.State))
 }
+
+func stateRemark(s tallylog.GroupState) string { return when(s != tallylog.GroupActive, string(s)) }
