@@ -31,10 +31,10 @@ type group struct {
 }
 
 type assignment struct {
-	Lanes     []lane    `json:"lanes"`
-	Workers   []worker  `json:"workers"`
-	Penalties []penalty `json:"penalties"`
-	Overtaken bool      `json:"overtaken"`
+	Lanes     []lane              `json:"lanes"`
+	Workers   []worker            `json:"workers"`
+	Penalties []penalty           `json:"penalties"`
+	State     tallylog.GroupState `json:"state"`
 
 	id, version uint64
 }
@@ -51,14 +51,17 @@ type lane struct {
 	Trouble      string         `json:"trouble,omitempty"`
 	Paused       bool           `json:"paused,omitempty"`
 	PauseAskedBy []string       `json:"pause_asked_by,omitempty"`
+	PausedByVote bool           `json:"paused_by_vote,omitempty"`
+	Finished     bool           `json:"finished,omitempty"`
 	WaitsFor     *position      `json:"waits_for,omitempty"`
-	// WaitedWith is the earlier owner with which the oldest event began its wait, if there is one.
+	// WaitedWith is an earlier owner that was seen to be late while it held the oldest event.
 	WaitedWith uint64 `json:"waited_with,omitempty"`
 	// Own is the part of Oldest that its present owner answers for.
 	Own     float64 `json:"own"`
 	OwnLate bool    `json:"own_late"`
 
-	ownedSince time.Time // zero if that was before the console looked
+	ownedSince  time.Time // zero if that was before the console looked
+	waitedBelow uint64    // the lane's end when WaitedWith was last seen to hold it
 }
 
 type position struct {
@@ -120,27 +123,31 @@ func (c *Console) takeLanes(g *group, info *tallylog.GroupInfo) {
 func newLane(l tallylog.GroupLane, lateAge time.Duration) lane {
 	return lane{
 		Lane: l.Lane, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, Lag: l.End - l.Committed, Moving: l.Moving, Trouble: l.Trouble,
-		Paused: l.Paused, PauseAskedBy: l.PauseAskedBy, WaitsFor: (*position)(l.WaitsFor),
+		Paused: l.Paused, PauseAskedBy: l.PauseAskedBy, PausedByVote: l.PausedByVote, Finished: l.Finished, WaitsFor: (*position)(l.WaitsFor),
 		Oldest: l.Lag.Seconds(), Late: l.Late(lateAge), Own: l.Lag.Seconds(), OwnLate: l.Late(lateAge),
 	}
 }
 
 // follow charges a lane's wait to whoever had it, by how it looked the last time.
 func (l *lane) follow(old lane, lateAge time.Duration) {
-	l.ownedSince, l.WaitedWith = old.ownedSince, old.WaitedWith
+	l.ownedSince, l.WaitedWith, l.waitedBelow = old.ownedSince, old.WaitedWith, old.waitedBelow
 	if l.Owner != old.Owner {
-		l.ownedSince, l.WaitedWith = time.Now(), cmp.Or(old.WaitedWith, old.Owner)
+		if l.ownedSince = time.Now(); old.Owner != 0 && old.OwnLate {
+			l.WaitedWith, l.waitedBelow = old.Owner, old.Committed+old.Lag
+		}
 	}
-	if held := time.Since(l.ownedSince); held.Seconds() < l.Oldest {
+	held := time.Since(l.ownedSince)
+	if held.Seconds() < l.Oldest {
 		l.Own, l.OwnLate = held.Seconds(), l.Late && held >= lateAge
-	} else {
+	}
+	if held.Seconds() >= l.Oldest || l.Committed >= l.waitedBelow {
 		l.WaitedWith = 0
 	}
 }
 
 // newAssignment lists the present workers, and then those of the old one that have gone, latest first.
 func newAssignment(info *tallylog.GroupInfo, old *assignment, lateAge time.Duration) *assignment {
-	a := &assignment{Workers: []worker{}, Penalties: []penalty{}, Overtaken: info.Overtaken, id: info.ID, version: info.Version}
+	a := &assignment{Workers: []worker{}, Penalties: []penalty{}, State: info.State(), id: info.ID, version: info.Version}
 	for i, l := range info.Lanes {
 		if a.Lanes = append(a.Lanes, newLane(l, lateAge)); old != nil && i < len(old.Lanes) {
 			a.Lanes[i].follow(old.Lanes[i], lateAge)

@@ -31,6 +31,26 @@ func TestALaneThatCameLateIsChargedToWhoeverMadeItSo(t *testing.T) {
 	})
 }
 
+func TestNobodyIsNamedForAWaitThatBeganAfterItsTime(t *testing.T) {
+	const leaver = 1
+	for name, last := range map[string]tallylog.GroupLane{
+		"it had committed all":       {Owner: leaver, Committed: 5, End: 5},
+		"it was on time":             {Owner: leaver, Committed: 5, End: 6, Lag: time.Second},
+		"it was late with the older": {Owner: leaver, Committed: 4, End: 5, Lag: time.Minute},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			a := newAssignment(&tallylog.GroupInfo{Lanes: []tallylog.GroupLane{last}}, nil, 5*time.Second)
+			for lag := time.Second / 2; lag < time.Minute; lag += time.Second {
+				time.Sleep(time.Second)
+				a = newAssignment(&tallylog.GroupInfo{Lanes: []tallylog.GroupLane{{Committed: 5, End: 6, Lag: lag}}}, a, 5*time.Second)
+			}
+			if l := a.Lanes[0]; !l.Late || l.WaitedWith != 0 {
+				t.Errorf("%s, and the lane is now %+v", name, l)
+			}
+		})
+	}
+}
+
 func TestAnswersFromBeforeAShortPauseAreNotCurrent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := New(nil)

@@ -6,6 +6,7 @@
 package console
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,36 @@ func TestAPausedGroupIsNotHealthyInABrowser(t *testing.T) {
 	b.shows("#about .why.warn", "It is paused")
 	b.shows("#about", "bank-0, bank-1")
 	b.shows("#behind", "paused")
+}
+
+func TestAGroupWithNoWorkersOrAVotedPauseOrAnEndIsCalledSoInABrowser(t *testing.T) {
+	cluster := tallytest.New(t, tallytest.Config{Lanes: 2})
+	vote := func(changes ...tallylog.Change) {
+		p, err := cluster.Client(0).Admin().Propose(t.Context(), "", changes...)
+		for member := 1; err == nil && !p.Applied; member++ {
+			p, err = cluster.Client(member).Admin().Approve(t.Context(), p.ID)
+		}
+		check(t, err)
+	}
+	vote(tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) { g.StallAge.Duration = 10 * time.Minute }))
+	b := newTab(t)
+	b.do(chromedp.Navigate(serve(t, watch(t, cluster.Client(0))) + "?lane=1"))
+	b.shows("#verdict", "Healthy")
+	send(t, cluster, tallytest.Topic, 1, 1)
+	b.shows("#verdict.warn", tallytest.Group+" has no workers")
+	b.shows("#problems", "2 events to handle")
+
+	vote(tallylog.PauseGroup(tallytest.Group))
+	b.shows("#problems", "takes a vote, with tallylog group resume --vote")
+	b.shows("#about .why.warn", "paused by a vote")
+
+	vote(tallylog.DeleteGroup(tallytest.Group))
+	again := tallylog.GroupConfig{Name: tallytest.Group, Topic: tallytest.Topic, Members: []string{"*"}}
+	vote(tallylog.CreateGroupUntil(again, nil, tallylog.Cut{Topic: tallytest.Topic, Ends: []uint64{0, 1}}))
+	work(t, cluster.Client(1), "", func(context.Context, tallylog.Batch) error { return nil })
+	b.shows("#behind", "The group has finished")
+	b.shows("#about .why.good", "reached the group's end")
+	b.shows("#verdict.good", "Healthy")
 }
 
 // described is a console that has been told of one group.

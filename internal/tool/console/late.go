@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 )
 
 // lateAge is the group's stall age, by which the commands go too. A group that has been deleted is never late.
@@ -17,12 +18,32 @@ func (c *Console) lateAge(name string) time.Duration {
 	return math.MaxInt64
 }
 
-// haltedGroup is a group with lanes that no worker may handle.
+// haltedGroup is a group with lanes that no worker handles.
 type haltedGroup struct {
-	Group     string `json:"group"`
-	Lanes     int    `json:"lanes"`
-	Paused    int    `json:"paused"`
-	Overtaken bool   `json:"overtaken"`
+	Group string              `json:"group"`
+	State tallylog.GroupState `json:"state"`
+	// Lanes counts those that are not finished. Of the paused ones, ByVote counts those that a vote holds, and Asked those for which members ask.
+	Lanes  int    `json:"lanes"`
+	Paused int    `json:"paused"`
+	ByVote int    `json:"by_vote"`
+	Asked  int    `json:"asked"`
+	Lag    uint64 `json:"lag"`
+}
+
+func newHaltedGroup(name string, info *tallylog.GroupInfo) haltedGroup {
+	count := func(test func(tallylog.GroupLane) bool) int {
+		return quorum.Count(info.Lanes, func(l tallylog.GroupLane) bool { return !l.Finished && test(l) })
+	}
+	g := haltedGroup{
+		Group: name, State: info.State(), Lanes: count(func(tallylog.GroupLane) bool { return true }),
+		Paused: count(func(l tallylog.GroupLane) bool { return l.Paused }),
+		ByVote: count(func(l tallylog.GroupLane) bool { return l.PausedByVote }),
+		Asked:  count(func(l tallylog.GroupLane) bool { return l.Paused && len(l.PauseAskedBy) > 0 }),
+	}
+	for _, l := range info.Lanes {
+		g.Lag += l.End - l.Committed
+	}
+	return g
 }
 
 // standing is how a group was when it was last described.
@@ -52,12 +73,8 @@ func (c *Console) describe(ctx context.Context, name string) (*tallylog.GroupInf
 }
 
 func (c *Console) noteStanding(name string, info *tallylog.GroupInfo) {
-	halted := haltedGroup{Group: name, Lanes: len(info.Lanes), Overtaken: info.Overtaken}
 	late, lateAge := lateGroup{LateGroup: tallylog.LateGroup{Group: name}}, c.lateAge(name)
 	for _, l := range info.Lanes {
-		if l.Paused {
-			halted.Paused++
-		}
 		if !l.Late(lateAge) || info.Overtaken {
 			continue
 		}
@@ -68,14 +85,14 @@ func (c *Console) noteStanding(name string, info *tallylog.GroupInfo) {
 			late.Worst = new(newLane(l, lateAge))
 		}
 	}
-	c.standings[name] = standing{late, halted}
+	c.standings[name] = standing{late, newHaltedGroup(name, info)}
 }
 
 func (c *Console) haltedGroups() []haltedGroup {
 	all := []haltedGroup{}
 	for _, name := range c.groupNames() {
-		if g := c.standings[name].halted; g.Paused > 0 || g.Overtaken {
-			all = append(all, g)
+		if s, known := c.standings[name]; known && s.halted.State != tallylog.GroupActive && s.halted.State != tallylog.GroupFinished {
+			all = append(all, s.halted)
 		}
 	}
 	return all

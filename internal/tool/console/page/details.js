@@ -17,7 +17,9 @@ function penalty(group, member) {
 
 // hindrance gives the level and the reason of a lane that stands still whatever its handler does.
 function hindrance(group, lane, owner) {
-  if (group.overtaken) return { level: "bad", why: overtaken };
+  if (group.state === "overtaken") return { level: "bad", why: overtaken };
+  if (lane.finished) return { level: "good", why: "It has reached the group's end." };
+  if (lane.paused_by_vote) return { level: "warn", why: "It is paused by a vote, so no worker gets it until another vote resumes it." };
   if (lane.paused) return { level: "warn", why: "It is paused, so no worker gets it until it is resumed." };
   if (lane.waits_for) return { level: "warn", why: `A split made it, and it waits for lane ${lane.waits_for.lane} to reach offset ${lane.waits_for.offset}.` };
   if (owner?.unheard) return { level: isLate(lane) ? "bad" : "warn", why: "Its owner's heartbeats have lately failed to come." };

@@ -16,13 +16,13 @@ export const total = (lanes) => ({
 // groupOf returns null until the group has been described.
 export function groupOf({ group, cluster }) {
   if (!group?.assignment.value) return null;
-  const { lanes, workers, penalties, overtaken } = group.assignment.value;
+  const { lanes, workers, penalties, state } = group.assignment.value;
   const held = Map.groupBy(lanes, (lane) => lane.owner);
   return {
     ...cluster.value.groups.find((g) => g.name === group.name),
     lanes,
     penalties,
-    overtaken,
+    state,
     members: cluster.value.members.map((m) => m.name),
     workers: new Map(workers.map((w) => [w.id, { ...w, lanes: held.get(w.id) ?? [], ...total(held.get(w.id) ?? []) }])),
     present: workers.filter((w) => !w.gone).length,

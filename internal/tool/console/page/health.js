@@ -12,7 +12,8 @@ export function showVerdict(level, text) {
 }
 
 function haltOf(g) {
-  if (g.overtaken) return `Retention has overtaken ${g.group}`;
+  if (g.state === "overtaken") return `Retention has overtaken ${g.group}`;
+  if (g.state === "unattended") return `Group ${g.group} has no workers`;
   return g.paused === g.lanes ? `Group ${g.group} is paused` : `${plural(g.paused, "lane")} paused in ${g.group}`;
 }
 
@@ -50,9 +51,17 @@ function lateProblem({ group, lanes, owned, worst }) {
   return problem("warn", group, text, worst ? link({ group, lane: worst.lane }, `See lane ${worst.lane}`) : link({ group }, "See the group"));
 }
 
-function haltedProblem(g) {
-  const text = g.overtaken ? overtaken : `${count(g.paused)} of its ${plural(g.lanes, "lane")} paused: tallylog group resume ends that`;
-  return problem(g.overtaken ? "bad" : "warn", g.group, text, link({ group: g.group }, "See the group"));
+function pauseOf({ paused, lanes, by_vote, asked }) {
+  const ways = [by_vote && "a vote, with tallylog group resume --vote", asked && "tallylog group resume by the members that ask for it"].filter(Boolean);
+  return `${count(paused)} of its ${plural(lanes, "lane")} paused: ending that takes ${ways.join(", and ")}`;
+}
+
+// A group that is named as late is not named again for having no workers.
+function haltedProblems(g, late) {
+  const see = (level, text) => problem(level, g.group, text, link({ group: g.group }, "See the group"));
+  if (g.state === "overtaken") return [see("bad", overtaken)];
+  const unattended = g.state === "unattended" && !late.some((other) => other.group === g.group);
+  return [unattended && see("warn", `It has no workers, and ${plural(g.lag, "event")} to handle`), g.paused > 0 && see("warn", pauseOf(g))];
 }
 
 function unanswered(subject, answer) {
@@ -66,7 +75,7 @@ export function showHealth(view) {
     ...(status.value?.problems ?? []).filter((p) => p.kind !== "late").sort((a, b) => urgency(b) - urgency(a)).map((p) => brokerProblem(p, lies)),
     status.value?.change && problem("warn", "voters", status.value.change),
     ...late.map(lateProblem),
-    ...halted.map(haltedProblem),
+    ...halted.flatMap((g) => haltedProblems(g, late)),
     ...(status.value?.proposals ?? []).map((p) => problem("warn", "proposal", `It awaits ${p.awaits.join(", ")}: run tallylog proposal show ${p.id}`)),
     unanswered("brokers", status),
     unanswered("lanes", group?.assignment) || unanswered("cluster", cluster),

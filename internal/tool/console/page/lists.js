@@ -37,7 +37,7 @@ export const heldList = (worker) => laneList(worker.lanes, "Last error", (lane) 
 const standstill = (lane) => (lane.paused || lane.waits_for) && html("mark", { class: "warn" }, lane.paused ? "paused" : `waits for lane ${lane.waits_for.lane}`);
 
 const behindList = (group) =>
-  laneList(group.lanes.filter((lane) => lane.lag), "Owner", (lane) => html("span", {}, workerLink(group, lane.owner), inherited(group, lane), trouble(lane.trouble), standstill(lane)), "Every event is committed.");
+  laneList(group.lanes.filter((lane) => lane.lag), "Owner", (lane) => html("span", {}, workerLink(group, lane.owner), inherited(group, lane), trouble(lane.trouble), standstill(lane)), group.state === "finished" ? "The group has finished: it has committed every event before its end." : "Every event is committed.");
 
 // Workers that are on time keep their places, or the list would never be still enough to read.
 function workerList(group) {
