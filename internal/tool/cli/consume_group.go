@@ -15,7 +15,7 @@ import (
 // work is consume as a worker of a group.
 func (r *consumption) work(ctx context.Context, topic string) error {
 	if r.command == "" {
-		if err := cmp.Or(checkOpen(os.Stdout), checkEndsInWholeLine(os.Stdout)); err != nil {
+		if err := cmp.Or(checkOpen(os.Stdout, os.Stdin, os.Stderr), checkEndsInWholeLine(os.Stdout)); err != nil {
 			return badInput(err)
 		}
 	}
