@@ -167,12 +167,17 @@ func (a *app) certRenew() *cobra.Command {
 		Long: `Replace a certificate file by a later one for the same key, name, roles and limits.
 
 A running broker, relay or client takes it up within seconds of its arrival at the
-path that its settings name. It needs no restart and no vote.`,
+path that its settings name. It needs no restart and no vote.
+
+A revoked key is refused. If the cluster does not answer, this goes by the folder's records.`,
 		Example: "  tallylog cert renew bank-a/broker.crt --dir bank-a",
 		Args:    arguments(1),
 	}
 	validityFlag(cmd, &validity)
 	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
+		if err := a.heedRevocations(cmd.Context(), f); err != nil {
+			return err
+		}
 		peer, err := f.Renew(args[0], validity)
 		if err != nil {
 			return err
@@ -237,7 +242,7 @@ Before you hand the certificate out, compare the key that this prints with the h
 	rights := rightsFlags(cmd)
 	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
 		holder, err := rights()
-		if err != nil {
+		if err := cmp.Or(err, a.heedRevocations(cmd.Context(), f)); err != nil {
 			return err
 		}
 		peer, err := f.SignRequest(args[0], holder, validity)

@@ -156,3 +156,19 @@ func askRevocations(ctx context.Context, f *member.Folder, timeout time.Duration
 		return conn.Cluster().KeyRevoked(p)
 	}, nil
 }
+
+// heedRevocations has the folder certify no revoked key. Its own records count too, since a recovery may have lost a revocation.
+func (a *app) heedRevocations(ctx context.Context, f *member.Folder) error {
+	known, err := f.KnownRevoked()
+	f.Revoked = func(p identity.Peer) bool {
+		if known(p) {
+			return true
+		}
+		listed, unasked := askRevocations(ctx, f, min(a.timeout, revocationsTimeout))
+		if unasked != nil {
+			note("cannot ask whether %s has been revoked from another folder, in which case no broker takes this certificate: %v", p.Name, unasked)
+		}
+		return unasked == nil && listed(p)
+	}
+	return err
+}

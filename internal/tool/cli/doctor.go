@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
@@ -24,24 +25,28 @@ import (
 const thisMachine = "(here)"
 
 func (a *app) doctor() *cobra.Command {
-	var folder string
+	var folder, dir string
 	cmd := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check the quorum, links, stores, relays, clocks, certificates and sync speed",
 		Long: `Check the quorum, links, stores, relays, clocks, certificates and sync speed, and exit with 1 if any check fails.
 
 It needs no quorum. What is shown for a broker is that broker's own word, so confirm
-a dead link at its other end. With --disk it needs no cluster: it times synced writes
+a dead link at its other end. Where it has the member's folder, it also fails for each
+reader whose certificate has expired and is not revoked.
+
+With --disk it needs no cluster: it times synced writes
 of a scratch file, which slows a broker on the same disk for a moment.`,
 		Example: "  tallylog doctor\n  tallylog doctor --disk /var/lib/tallylog",
 		Args:    arguments(0),
 	}
 	cmd.Flags().StringVar(&folder, "disk", "", "check only the disk of this `FOLDER`")
+	cmd.Flags().StringVar(&dir, "dir", "", "the member's `FOLDER`, if the profile is not in it")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if folder != "" {
 			return a.run(func(context.Context, []string) error { return a.examineDisk(folder) })(cmd, args)
 		}
-		return a.query(a.examineCluster)(cmd, args)
+		return a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error { return a.examineCluster(ctx, c, dir) })(cmd, args)
 	}
 	return cmd
 }
@@ -56,7 +61,7 @@ func (a *app) examineDisk(folder string) error {
 	return a.printCheckups([]checkup{c})
 }
 
-func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, _ []string) error {
+func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, dir string) error {
 	profile, err := config.LoadProfile(a.profilePath())
 	if err != nil {
 		return badInput(err)
@@ -65,7 +70,11 @@ func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, _ []string
 	if err != nil {
 		return err
 	}
-	return a.printCheckups(append(all, checkCertificate(thisMachine, profile.Expires())))
+	readers, err := a.examineReaders(ctx, blocking.Of(c), dir)
+	if err != nil {
+		return err
+	}
+	return a.printCheckups(slices.Concat(all, readers, []checkup{checkCertificate(thisMachine, profile.Expires())}))
 }
 
 func checkCluster(ctx context.Context, c *tallylog.Client) ([]checkup, error) {

@@ -33,13 +33,9 @@ vote, with member reading-keys. Older keys stay, since they open older events.`,
 		revoked, unasked := askRevocations(cmd.Context(), f, min(a.timeout, revocationsTimeout))
 		if unasked != nil {
 			note("cannot ask which certificates are revoked, so all without limits get the key, but for those that were revoked from this folder: %v", unasked)
-			noted, err := config.ReadRevoked(config.RevokedPath(f.Dir, f.Card.Name))
-			if err != nil {
+			var err error
+			if revoked, err = f.KnownRevoked(); err != nil {
 				return err
-			}
-			serials := slices.Collect(slices.Chunk(noted, len(identity.Serial{})))
-			revoked = func(p identity.Peer) bool {
-				return slices.ContainsFunc(serials, func(serial []byte) bool { return identity.Serial(serial).Ends(p) })
 			}
 		}
 		updated, err := f.NewReadingKey(revoked)

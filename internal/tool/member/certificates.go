@@ -144,13 +144,16 @@ func (f *Folder) read(path string) (identity.Peer, error) {
 }
 
 func (f *Folder) certify(path string, peer identity.Peer, validity time.Duration) (identity.Peer, error) {
+	// The number is drawn from the key, so that revoking it ends the key's other certificates too.
+	peer.Serial = cmp.Or(peer.Serial, peer.Key.Serial())
+	if f.Revoked != nil && !peer.Roles.Has(identity.Broker) && f.Revoked(peer) {
+		return identity.Peer{}, fmt.Errorf("the key of %s has been revoked, and no certificate can bring it back: make a new one under another name, with cert issue or cert request", peer.Name)
+	}
 	if err := f.renewKeyNote(); err != nil {
 		return identity.Peer{}, err
 	}
 	now := time.Now()
 	peer.NotBefore, peer.NotAfter = now.Add(-backdating).UnixNano(), now.Add(validity).UnixNano()
-	// The number is drawn from the key, so that revoking it ends the key's other certificates too.
-	peer.Serial = cmp.Or(peer.Serial, peer.Key.Serial())
 	der, err := f.authority.Issue(peer)
 	if err != nil {
 		return identity.Peer{}, err

@@ -39,6 +39,8 @@ const (
 type Folder struct {
 	Dir  string
 	Card config.Card
+	// Revoked, if set, names the keys that get no certificate, since no broker would take it.
+	Revoked func(identity.Peer) bool
 
 	authority identity.Authority
 	// fingerprint is the broker's setting, which the member's other holders then need too.
