@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -107,6 +109,11 @@ can only have left brokers out. Copies that were signed side by side can be join
 	return cmd
 }
 
+const (
+	relist      = "writes no topic, reads no private one and is in no group, until topic update and group update list it again."
+	anyNewcomer = "Any member whose admission was in lost blocks " + relist
+)
+
 func (a *app) recoverApply() *cobra.Command {
 	return &cobra.Command{
 		Use:     "apply FILE",
@@ -120,7 +127,13 @@ func (a *app) recoverApply() *cobra.Command {
 			}
 			era, unheard, err := operator.ApplyRecovery(ctx, c, plan)
 			noteUnheard("did not take the plan", unheard)
+			unrevoked := plan.MayLoseRevocations(time.Now())
+			if len(unrevoked) > 0 && (err == nil || errors.Is(err, tallylog.ErrUnknown)) {
+				note("Any revocations in lost blocks are lost too for these members, which did not sign from a folder that notes them all: %s. "+
+					"Before producers start, each must run tallylog cert list, and revoke again what that does not show as revoked.", strings.Join(unrevoked, ", "))
+			}
 			if errors.Is(err, tallylog.ErrUnknown) {
+				note("%s", anyNewcomer)
 				return fmt.Errorf("%w\nThose that are catching up act on it when they have: watch tallylog status. If the cluster stays stopped, make a new plan, with --without for any broker that holds this one up", err)
 			} else if err != nil {
 				return err
@@ -132,7 +145,15 @@ func (a *app) recoverApply() *cobra.Command {
 					note("The recovery kept lost revocations of %s, which must run tallylog cert reading-keys before private events are sent.", m.Name)
 				}
 			}
-			return a.print(map[string]any{"height": era.Last, "era": era.Serial, "not_taken": unheard}, func(t *table) {
+			unlisted, err := operator.UnlistedNewcomers(ctx, c, era)
+			if err != nil {
+				note("%s", anyNewcomer)
+			}
+			for _, name := range unlisted {
+				note("The admission of %s was in lost blocks. It is still a member, but %s", name, relist)
+			}
+			outcome := map[string]any{"height": era.Last, "era": era.Serial, "not_taken": unheard, "repeat_revocations": unrevoked, "unlisted_newcomers": unlisted}
+			return a.print(outcome, func(t *table) {
 				t.row(fmt.Sprintf("The cluster is running again, above block %d.", era.Last))
 			})
 		}),
