@@ -57,3 +57,26 @@ In each case, the harmless run and the harmful one look the same to whoever must
 
 - A limited certificate cannot open what its topic got before it had a key. That is a cost of [the design](topic-keys.md#what-remains), and not impossible. `cert reading-keys` used to say that such a holder "misses no event", which was false on real processes. It now names those topics.
 - [A group whose start an earlier release moved](../bugs/groups/group-start-moved.md), and which a worker joined under rules 1 to 3, is refused only while its ledger is whole and has no commit. That check had been deleted with its test, and is back. Past that no state tells its first offset from a commit, so the changelog has a step for it.
+
+## A second list
+
+The README still called bugs some things that are outside the assumptions, or that are true answers. A list of open bugs that can never be empty tells a reader nothing, so each was tried again. The test was whether any design avoids it inside the stated assumptions, without refusing the harmless run too. Their marked tests now start with `known.Limit`, and CI still expects each to fail, so a limit that is lifted will be noticed. To delete them would have lost the scenarios.
+
+| Moved to the limits | What was tried against it |
+|---|---|
+| A machine that is rolled back unnoticed, beside f liars | If every restart needed a quorum's leave, no cluster could return from a power loss, and a snapshot with memory is no restart. A broker that forgets its votes is one more fault than f |
+| Every copy of a chapter's index is damaged alike | Only the index says which batches were appended, and in what order. Parity would raise the number of bits, and the same damage to the parity would lose it again |
+| A recovery from an old backup loses the revocations of members that do not sign | No disk that is left has them. To wait for every member lets a hostile one prevent the recovery. To shut out all who did not sign would work, but would stop every participant, though most revoked nothing |
+| A client that missed a change of keys is misled | It takes f+1 keys that are stolen or hostile. Beside honest brokers that missed the change too, the client sees what it would in a cluster that never had one |
+| A revoked reader opens a send whose producer had yet to hear | The revocation can be ordered just after any question that the producer asks. Shares of each key at f+1 brokers would close it, but then no reader could open an event with its own key, as archives and exports need |
+| The thief of sixteen admin keys keeps out an admin that is no newer | Keys are assumed to be secret, and brokers cannot tell the thief's from the member's. Any number of places only moves the sixteen |
+| What releases before the sixth did | Every broker must replay their blocks to the same root, and their programs cannot be changed |
+
+These are true answers or documented behaviour, and moved to their subjects' pages: dates within a second across sites, what a proof discloses and that it never claims that no commit exists, a copy of a running folder, unmarked UTF-16, an allowance that holds at each relay, unknown outcomes after a long cut, and a recovery that keeps a newcomer or puts the fifth rules in force.
+
+Two arguments broke, so both stay among the known issues. Neither loses data inside the fault model.
+
+| Claimed limit | Why it is none |
+|---|---|
+| A new bundle whose every copy is damaged in its first 12 bytes has nothing to be mended from | Its own bytes are sound on every disk, and a decided block has its hash. A search for frames with nearly the right tag would find it |
+| An expired reader opens later events, since nothing makes it forget a key | It needs to forget none. A member could publish a key for each period ahead, and give a holder only those up to its expiry |

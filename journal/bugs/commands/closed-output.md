@@ -8,6 +8,10 @@
 
 **Test.** `cmd/tallylog/testdata/commits.txtar`.
 
-**Cost.** Python's `subprocess.DEVNULL` cannot be told from a closed output, so it is refused too. The message names two ways to throw events away on purpose. With `--exec` the output is the command's own affair, and is not checked.
+**Cost.** Daemons and Python's `subprocess.DEVNULL` open it for reading too, so they were refused. With `--exec` the output is the command's own affair, and is not checked.
+
+**Telling more of them apart.** The runtime opens `/dev/null` anew for each closed file, and sets no other flag. So an output that shares its opening with standard input or standard error is now taken. The worker sets the append flag on one, and looks for it on the other.
+
+**What no check can tell.** An output alone on such an opening, as with `1<>/dev/null`, is exactly what the runtime leaves, and the runtime acts before any of the program's code. To take it would bring the bug back, so it is refused, and the message names two ways to throw events away. A C constructor could look earlier, but the program is built without cgo.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -14,7 +14,7 @@ This is row S3 of the list of known faults.
 
 **What no command can know.** A number from another tool whose certificate is not in the folder says nothing of a key, and the command says so. A folder that no client uses learns of a retirement only from an export.
 
-**Still open.** A holder whose certificate has expired can open later events from a broker's disk, until it is revoked. Only the member's CA can replace a reading key, and nothing runs when a certificate expires. `TestAnExpiredHoldersReadingKeyOpensNoLaterEvent` is marked. A certificate can be issued offline, so no writer knows when it expires. Keys for each period of time would close later ones to it, if the member published them ahead for as long as its CA stays offline. That was not built. In a smaller attempt, the planning of reading keys counted an expired holder as revoked. The marked test still failed, since nobody runs a command with the CA at the expiry, so that was dropped.
+**Still open.** A holder whose certificate has expired can open later events from a broker's disk, until it is revoked. Only the member's CA can replace a reading key, and nothing runs when a certificate expires. `TestAnExpiredHoldersReadingKeyOpensNoLaterEvent` is marked. A certificate can be issued offline, so no writer knows when it expires. Keys for each period of time would close later ones to it, if the member published them ahead for as long as its CA stays offline. That was not built. In a smaller attempt, the planning of reading keys counted an expired holder as revoked. The marked test still failed, since nobody runs a command with the CA at the expiry, so that was dropped. `doctor` now fails for each such holder in the member's folder, as the script `ended-certificates` shows.
 
 **Tests.** The scripts `key-commands` and `requests`.
 

@@ -1,10 +1,12 @@
 # A recovery keeps a member whose admission it gives up
 
-This is row R9 of the list of known faults. It is open.
+This is row R9 of the list of known faults. The check of a candidate is open, and the rest is [documented behaviour](../../decisions/limits.md#a-second-list).
 
 **How it showed.** After a recovery from a backup that was older than an admission, the newcomer was still a voter and a reader. And a candidate becomes a voter on its own word that it has all history.
 
 **Cause.** An opening takes the roster from the newest configuration, on purpose, and the manual promises that. The right to read open topics comes with it.
+
+The newcomer is also dropped from writers and groups, of which nothing told. `recover apply` now names it, from the change that the opening recorded, as the script `recover-lost-admission` shows.
 
 **Tests.** `TestARecoveryThatGivesUpAnAdmissionLeavesTheNewcomerNoRightToRead` and `TestACandidatesBareWordOfItsHistoryDoesNotSeatIt` are marked.
 

@@ -14,7 +14,7 @@ This is row D21 of the list of known faults.
 
 **Cost.** Each number that is kept in this way adds 18 bytes to every proof of that era.
 
-**Still open.** A participant, and a member that does not sign, must repeat its lost revocations. `TestARecoveryKeepsARevocationThatNoSignerHasNoted` is marked.
+**What is left.** A participant, and a member that does not sign, must repeat its lost revocations. That is [a limit](../../decisions/limits.md#a-second-list), which `TestARecoveryKeepsARevocationThatNoSignerHasNoted` shows. `recover apply` said nothing of it, and now names every member whose signature had no notes, or as many as fit. It cannot tell one that revoked nothing from one that signed in another folder, so it names both. The script `recover-revoked-reader` shows that.
 
 ## The revoked reader's keys
 
