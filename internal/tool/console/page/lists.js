@@ -6,7 +6,7 @@ import { furthestFirst, inherited, isLate, laneLink, penaltyName, penaltyOf, tot
 import { colourOf } from "./maps.js";
 
 const longestList = 50;
-const orderly = new Set(["balance", "leave", "load", "release", "vacant"]);
+const orderly = new Set(["balance", "bound", "leave", "load", "pause", "release", "vacant"]);
 
 const trouble = (text) => text && html("div", { class: "trouble" }, chosen(text));
 
