@@ -74,10 +74,10 @@ func noteRepeats(cmd *cobra.Command) {
 // refuseUnclearFlags keeps a value from being dropped for a later one, and an unset shell variable,
 // as in --group "$GROUP", from passing for a flag that was left out.
 func refuseUnclearFlags(cmd *cobra.Command, _ []string) (err error) {
-	cmd.Flags().Visit(func(f *pflag.Flag) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
 		if s, ok := f.Value.(*single); ok && s.repeated() {
 			err = fmt.Errorf("--%s takes one value, and was given %q: give it once", f.Name, s.texts)
-		} else if f.Value.Type() == "string" && f.Value.String() == "" && f.Annotations[mayBeEmpty] == nil {
+		} else if f.Changed && f.Value.Type() == "string" && f.Value.String() == "" && f.Annotations[mayBeEmpty] == nil {
 			err = fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name)
 		}
 	})
