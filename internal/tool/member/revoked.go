@@ -27,7 +27,9 @@ func (f *Folder) ExpiredReaders(now time.Time) (expired []identity.Peer, _ error
 	}
 	for _, holder := range holders {
 		sameKey := func(p identity.Peer) bool { return p.Key == holder.Key }
-		valid := func(p identity.Peer) bool { return sameKey(p) && p.Roles.Has(ReadingRoles) && now.UnixNano() <= p.NotAfter }
+		valid := func(p identity.Peer) bool {
+			return sameKey(p) && p.Roles.Has(ReadingRoles) && now.UnixNano() <= p.NotAfter
+		}
 		if holder.Roles.Has(ReadingRoles) && !slices.ContainsFunc(holders, valid) && !slices.ContainsFunc(expired, sameKey) {
 			expired = append(expired, holder)
 		}
