@@ -60,6 +60,13 @@ type cluster struct {
 }
 
 func start(t *testing.T, dir devnet.Dir) *cluster {
+	c := launch(t, dir)
+	c.awaitBrokers(func(b tallylog.BrokerStatus) bool { return b.State == tallylog.Voting })
+	return c
+}
+
+// launch does not wait for the brokers to vote.
+func launch(t *testing.T, dir devnet.Dir) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	var running sync.WaitGroup
 	c := &cluster{t: t, ctx: ctx, stop: func() {
@@ -97,7 +104,6 @@ func start(t *testing.T, dir devnet.Dir) *cluster {
 	c.Client, err = tallylog.Dial(ctx, dir.Profile(), tallylog.WithDialer(routes.dial))
 	check(t, err)
 	t.Cleanup(func() { _ = c.Close() })
-	c.awaitBrokers(func(b tallylog.BrokerStatus) bool { return b.State == tallylog.Voting })
 	return c
 }
 

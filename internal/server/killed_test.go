@@ -17,9 +17,11 @@ import (
 // Each of these is four brokers of a release, killed under load while one was a
 // checkpoint behind. A producer was sending rows 1, 2, 3..., each with its number as key and
 // cursor, and a worker was committing. Each line of its contentsFile is a fact that a client
-// had read by then, or the start of one for a row that was acknowledged. In the last two, the
+// had read by then, or the start of one for a row that was acknowledged. From the third on, the
 // topic is private, and three members have stores.
-var killedFixtures = []string{"format-1-killed.zip", "format-2-killed.zip", "format-3-killed.zip", "format-4-killed.zip"}
+var killedFixtures = []string{
+	"format-1-killed.zip", "format-2-killed.zip", "format-3-killed.zip", "format-4-killed.zip", "format-5-killed.zip", "format-6-killed.zip",
+}
 
 func TestFoldersOfAnEarlierBuildThatWasKilledUnderLoadOpenWhole(t *testing.T) {
 	t.Parallel()
