@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdh"
 	"errors"
 	"fmt"
@@ -341,8 +342,8 @@ func (s *secrets) judge(member wire.MemberID, offset uint64, stored, got lane.Ev
 
 func (s *secrets) searchDisks() {
 	for _, server := range s.run.servers() {
-		if name := server.Disk.Find([]byte(secretsText)); name != "" {
-			s.run.violate(KeptPrivate, "%s has a private event's contents in %s", server.Address, name)
+		if name := server.Disk.Find([]byte(secretsText)); name != "" || server.Disk.NamelessHas([]byte(secretsText)) {
+			s.run.violate(KeptPrivate, "%s has a private event's contents in %s", server.Address, cmp.Or(name, "its spool"))
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package simhost
 
 import (
-	"bytes"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +21,7 @@ type Disk struct {
 	live      folder // what processes see
 	durable   folder // what a power loss keeps for certain
 	relinks   []relink
+	handles   []*file // that are open
 	capacity  int64
 	inodes    int64 // 0 for no limit
 	boot      int   // counts the events that end all mounts
@@ -116,7 +116,7 @@ func (d *Disk) Restore(s Snapshot) {
 func (d *Disk) reboot(settle func()) {
 	d.mu.Lock()
 	settle()
-	d.live, d.relinks, d.fuse = maps.Clone(d.durable), nil, 0
+	d.live, d.relinks, d.handles, d.fuse = maps.Clone(d.durable), nil, nil, 0
 	d.boot++
 	d.mu.Unlock()
 	d.onPowerLoss()
@@ -190,10 +190,8 @@ func (d *Disk) Find(text []byte) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, name := range d.live.names() {
-		for _, page := range d.live[name].live.pages {
-			if page != nil && bytes.Contains(page[:], text) {
-				return name
-			}
+		if d.live[name].has(text) {
+			return name
 		}
 	}
 	return ""
@@ -231,6 +229,9 @@ func (d *Disk) Rot() string {
 func (d *Disk) free() int64 {
 	free := d.capacity
 	for _, file := range d.live {
+		free -= file.live.size
+	}
+	for _, file := range d.nameless() {
 		free -= file.live.size
 	}
 	return max(free, 0)

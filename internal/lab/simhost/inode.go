@@ -133,6 +133,8 @@ type inode struct {
 	live, durable image
 	edits         []edit
 	lastRead      pageRange
+	removed       bool // it has lost its name
+	blocked       bool // it cannot grow
 }
 
 func (n *inode) edit(e edit) {

@@ -22,7 +22,12 @@ func (d *Disk) mount() *mount {
 	return &mount{disk: d, boot: d.boot}
 }
 
-func (m *mount) unmount() { m.disk.set(func() { m.ended = true }) }
+func (m *mount) unmount() {
+	m.disk.set(func() {
+		m.ended = true
+		m.disk.closeFiles(func(f *file) bool { return f.mount == m })
+	})
+}
 
 // look runs one call with the disk locked, if the mount still works.
 func (m *mount) look(op, name string, call func(*Disk) error) error {
@@ -76,7 +81,7 @@ func (m *mount) Create(name string, mode disk.Mode) (f disk.File, err error) {
 			return syscall.ENOSPC
 		}
 		d.relink(relink{to: name, file: new(inode)})
-		f = &file{mount: m, name: name, mode: mode, inode: d.live[name]}
+		f = d.openFile(&file{mount: m, name: name, mode: mode, inode: d.live[name]})
 		return nil
 	})
 	return f, err
@@ -87,7 +92,7 @@ func (m *mount) Open(name string, mode disk.Mode) (f disk.File, err error) {
 		if d.live[name] == nil {
 			return fs.ErrNotExist
 		}
-		f = &file{mount: m, name: name, mode: mode, inode: d.live[name]}
+		f = d.openFile(&file{mount: m, name: name, mode: mode, inode: d.live[name]})
 		return nil
 	})
 	return f, err
@@ -101,6 +106,7 @@ func (m *mount) move(op, from, to string) error {
 		if d.live[from] == nil {
 			return fs.ErrNotExist
 		}
+		d.live[from].removed = to == ""
 		d.relink(relink{from, to, d.live[from]})
 		return nil
 	})
@@ -169,7 +175,7 @@ func (f *file) allows(b []byte, offset int64) bool {
 }
 
 func (f *file) fits(d *Disk, size int64) bool {
-	return size <= f.inode.live.size || size-f.inode.live.size <= d.free()
+	return size <= f.inode.live.size || !f.inode.blocked && size-f.inode.live.size <= d.free()
 }
 
 func (f *file) ReadAt(b []byte, offset int64) (n int, err error) {
@@ -255,8 +261,9 @@ func (f *file) Sync() error {
 }
 
 func (f *file) Close() error {
-	return f.mount.look("close", f.name, f.open(func(*Disk) error {
+	return f.mount.look("close", f.name, f.open(func(d *Disk) error {
 		f.closed = true
+		d.closeFiles(func(other *file) bool { return other == f })
 		return nil
 	}))
 }
