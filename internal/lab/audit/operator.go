@@ -191,10 +191,12 @@ func (r *run) proposal(wanted func(*tallylog.ClusterInfo) bool, args ...string) 
 
 // createTopic makes one lane, open to all, unless the flags say otherwise.
 func (r *run) createTopic(ctx context.Context, name string, flags ...string) error {
-	if !slices.Contains(flags, "--readers") { // a second list would add to the first
-		flags = append(flags, "--readers", "*")
+	for flag, value := range map[string]string{"--lanes": "1", "--readers": "*"} {
+		if !slices.Contains(flags, flag) {
+			flags = append(flags, flag, value)
+		}
 	}
-	return r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return topicOf(c, name) != nil }, append([]string{"topic", "create", name, "--lanes", "1", "--writers", "*"}, flags...)...)
+	return r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return topicOf(c, name) != nil }, append([]string{"topic", "create", name, "--writers", "*"}, flags...)...)
 }
 
 // topicOf returns nil if there is none of the name.
