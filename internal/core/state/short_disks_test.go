@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 const ample = 1 << 40
@@ -227,6 +228,18 @@ func TestATopicStaysHeldBackWhileItsGroupDrainsAndRoomComesBackAtOnce(t *testing
 		}
 		if idle(l, time.Second); retentionOf(l, 1).KeptBytes > before-3*megabyte {
 			t.Fatalf("a second after a commit of 5 MB, the topic has gone from %d bytes to %v", before, retentionOf(l, 1))
+		}
+	}
+}
+
+func TestABusyTopicsCheckpointsKeepNoQuietOnesWriterWaiting(t *testing.T) {
+	known.Bug(t)
+	l := besideABusyTopic()
+	p := l.OpenProducer(0, "")
+	l.Room = megabyte / 2
+	for sent := range 10 {
+		if appendLarge(l, 3); !sends(t, l, p, quiet) {
+			t.Fatalf("send %d waits", sent)
 		}
 	}
 }

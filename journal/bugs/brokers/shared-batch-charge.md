@@ -34,9 +34,9 @@ It only compared the tests with their first form, and found them as strict. No n
 
 That remainder is row B10 of the list of known faults. The hashes are now kept beside the size, like [a ledger that no event has matched](../groups/reader-erases-topic.md), and count only once the disks are short. So a writer still cannot fill them. `TestAQuietTopicLosesNothingToSendsThatItSharesWithABusyOne` fails without this, and shows both halves. `TestAQuietTopicOutlivesTheBusyOneBesideIt` had required the loss, and now forbids it.
 
-## On short disks, which is open
+## On short disks
 
-There, these hashes count again, as do a wide topic's lists of lanes and a group's small commits. So committed events go before they fill the size. Three marked tests show it:
+There, under the sixth rules, these hashes count again, as do a wide topic's lists of lanes and a group's small commits. So committed events go before they fill the size. Three tests showed it:
 
 | Test | Events lost |
 |---|---|
@@ -46,6 +46,6 @@ There, these hashes count again, as do a wide topic's lists of lanes and a group
 
 **An attempt that failed.** Those bytes never counted, and a topic with too many of them took no events instead. All three tests passed. But only new events match those bytes, so the wide topic was still held back after ten minutes, with most of its size unused and no group behind. Topics of 1 and 2 MiB also kept 4.2 and 2.9 MB on short disks, which failed the two tests of that bound. A stop of plain appends until the age has passed seemed worse than the early end of committed events, so it was undone.
 
-A fix must take the bytes off the disks, which needs new formats: extracts that list only the lanes that grew, batches with one hash for each topic, and ledgers that join neighbouring commits.
+**The fix.** Under the seventh rules those bytes never count, and [the member that adds more of them waits](../../decisions/short-disks.md). The three tests pass. Two others had demanded the loss. `TestOnShortDisksNoCommitPushesOutAnEvent` replaces `TestOnShortDisksACommitCountsOnlyForWhatItsEventsNeed`, and `TestOnShortDisksSharedSendsStopOnlyTheirOwnWriter` replaces the second half of `TestAQuietTopicLosesNothingToSendsThatItSharesWithABusyOne`. The bound on the disks is now that growth stops, which the tests in `core/state/short_disks_test.go` check for lists, hashes and commits. Each of those fails under the sixth rules' policy.
 
 **Found by** the models that reviewed the third release.

@@ -10,6 +10,8 @@
 
 **Cost.** Such a topic takes far more than its size while the disks have room.
 
-**Still open.** The lists are really on disk, so once disks are short they count again, as do [the hashes of shared sends](shared-batch-charge.md). `TestAQuietTopicLosesNothingToABusyOneThoughDisksAreShort` is marked for that. Never counting them would let plain use fill disks that were sized by the manual. The cure is a format in which a step lists only the lanes that grew, which changes seals, repairs and archives, and has not been tried.
+**On short disks.** The lists are really on disk, so the sixth rules counted them again there, as they did [the hashes of shared sends](shared-batch-charge.md). Under the seventh, [their writer waits instead](../../decisions/short-disks.md), and `TestAQuietTopicLosesNothingToABusyOneThoughDisksAreShort` passes.
+
+**Still open.** Such a writer can wait until the lists expire, on disks with no room for them. `TestABusyTopicsCheckpointsKeepNoQuietOnesWriterWaiting` is marked for that. The cure is a format in which a step lists only the lanes that grew, which changes seals, repairs and archives, and has not been tried.
 
 **Found by** an independent tester of the core (a model), on real processes.

@@ -15,7 +15,7 @@ The tester's case now keeps all 1,000 events, and the topic stood at 2.4 MB afte
 
 **Short disks.** At first, all unmatched bytes counted again once disks were half full and the sizes needed the rest, so there slowed joins still pushed events out. The mistake was to treat two things alike. A voted group commits each event once, so its commits are bounded by the events, and are part of the size as the manual always said. Moves, padding and own groups' records are *churn*, which no event needs. Churn now has a tally of its own, and never counts unmatched, on any disk. Instead, once it takes room that the sizes need, an overdrawn member loses its slow rate too, unless events wait in a lane that is vacant or late. Lanes that are let go unasked, and padded commits, were two more entrances, and now go on the same account.
 
-On short disks, commits that are needlessly small still count. They are the same requests as those of honest workers with slow handlers, so refusing them would stop such a group, and not counting them would fill disks that were sized by the manual.
+On short disks, commits that are needlessly small still counted, [until the seventh rules](../../decisions/short-disks.md). They are the same requests as those of honest workers with slow handlers, so refusing them would stop such a group, and not counting them would fill disks that were sized by the manual.
 
 | Option | Why it was not chosen, by reasoning |
 |---|---|
@@ -24,7 +24,7 @@ On short disks, commits that are needlessly small still count. They are the same
 | Refuse all of an overdrawn member's joins in a voted group | A worker that had crashed often could never handle the waiting events |
 | Charge each move to the lane's new owner | A member that leaves would run up others' accounts |
 
-**Tests.** `TestMovesOfLanesPushOutNoEventAndAreBounded`, `TestOneTopicsLedgersTakeNothingOfAnothersShare` and `TestOneMembersLedgersStopNoOthersAndNewEventsLetItGoOn` fail without the fix. So do `TestMovesOfLanesPushOutNoEventThoughDisksAreShort`, `TestOnShortDisksACommitCountsOnlyForWhatItsEventsNeed` and `TestLanesThatAreLetGoUnaskedStopBeforeTheDisksFill`. An earlier test, that ledgers give way before the disks fill, could pass only by the loss of events. `TestMovesOfLanesStopBeforeTheDisksFillUnlessEventsWait` has taken its place.
+**Tests.** `TestMovesOfLanesPushOutNoEventAndAreBounded`, `TestOneTopicsLedgersTakeNothingOfAnothersShare` and `TestOneMembersLedgersStopNoOthersAndNewEventsLetItGoOn` fail without the fix. So do `TestMovesOfLanesPushOutNoEventThoughDisksAreShort`, `TestOnShortDisksNoCommitPushesOutAnEvent` and `TestLanesThatAreLetGoUnaskedStopBeforeTheDisksFill`. An earlier test, that ledgers give way before the disks fill, could pass only by the loss of events. `TestMovesOfLanesStopBeforeTheDisksFillUnlessEventsWait` has taken its place.
 
 **Cost.** A topic whose ledger outgrows its events can take more than its size while disks have room. If another program then fills them, that churn stays until its age, new events or a vote for a shorter age, and appends may wait meanwhile. That earlier test, `TestLedgersGiveWayBeforeTheDisksFill`, shows this cost, so it stays as a marked one. Passing it with no loss would take steps that can drop their moves and keep their events. The only worker of an idle group of 512 lanes may in the end start only 16 times in ten minutes, and further starts fail with `ErrLimit`. Snapshots gain five fields. Speed was not measured.
 
