@@ -38,19 +38,10 @@ func (c *Client) Cut(ctx context.Context, topic string, at time.Time) (Cut, erro
 		return Cut{}, err
 	}
 	ends, err := c.offsetsAt(ctx, topic, at, true)
-	if errors.Is(err, ErrInvalid) && c.lostNothing(ctx, topic) { // the last release's brokers know only the other question
-		ends, err = c.offsetsAt(ctx, topic, at, false)
-	}
 	if err != nil {
 		return Cut{}, err
 	}
 	return Cut{topic, at, ends}, nil
-}
-
-// lostNothing reports whether a topic is known to have no events that are voted lost.
-func (c *Client) lostNothing(ctx context.Context, topic string) bool {
-	_, err := c.conn.Describe(ctx)
-	return err == nil && len(c.conn.Cluster().TopicNamed(topic).GetLost()) == 0
 }
 
 // AwaitCommitted returns once a group has committed every event before a cut. It fails if the group is deleted meanwhile.

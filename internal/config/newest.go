@@ -22,7 +22,7 @@ import (
 // that they have seen. They would otherwise trust replaced keys, and a dead era, again at each start.
 const newestSuffix = ".newest"
 
-// mendedSuffix is added for a copy that would keep clients of the fifth release from starting, while those may share the file.
+// mendedSuffix ends some copies that the sixth release wrote. They may have the only record of a change of keys.
 const mendedSuffix = "-mended"
 
 // spareCopy returns where the user's clients keep that copy if they cannot write beside their file, and whether it is there.
@@ -155,12 +155,8 @@ func (k Known) Remember(chain *identity.Chain, doubts control.Recoveries, confir
 		}
 		return os.Chtimes(path, confirmed, confirmed)
 	}
-	suffix := ""
-	if chain.Mended() {
-		suffix = mendedSuffix
-	}
-	beside := write(k.path + newestSuffix + suffix)
-	spare, exists, err := k.spareCopy(suffix)
+	beside := write(k.path + newestSuffix)
+	spare, exists, err := k.spareCopy("")
 	if beside == nil && !exists { // one that exists must follow, or it could contradict the other
 		return nil
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -124,7 +123,7 @@ func TestAKeptCopyOutranksAFileThatEndsWithAParticipant(t *testing.T) {
 	}
 }
 
-func TestACopyThatTheFifthReleaseCannotFollowIsKeptOutOfItsWay(t *testing.T) {
+func TestACopyThatTheSixthReleaseKeptOutOfTheFifthsWayIsStillRead(t *testing.T) {
 	keys := identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) }).Cheap()
 	c, first := controltest.New(keys), identity.NewChain(keys.Cluster)
 	c.Decide(nil, c.Change(func(c *wire.Cluster) { c.Rules = uint32(identity.FifthRules) })...)
@@ -133,7 +132,10 @@ func TestACopyThatTheFifthReleaseCannotFollowIsKeptOutOfItsWay(t *testing.T) {
 	if err := k.Remember(following(t, first, identity.Links(c.Proofs()...)...), nil, time.Now()); err != nil {
 		t.Fatal(err)
 	}
-	if kept, _ := filepath.Glob(k.path + "*"); len(kept) != 1 || kept[0] == k.path+".newest" || !slices.Contains(k.copies(), kept[0]) {
-		t.Errorf("it is kept as %v", kept)
+	if err := os.Rename(k.path+".newest", k.path+".newest-mended"); err != nil {
+		t.Fatal(err)
+	}
+	if newest, err := k.Newest(); err != nil || newest.Cluster.Member(4) == nil {
+		t.Errorf("the newest copy is of version %d: %v", newest.Cluster.Version(), err)
 	}
 }

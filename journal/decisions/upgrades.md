@@ -90,6 +90,12 @@ A hostile broker or relay can still have work ordered, and the old rules then ex
 
 A cluster of retired rules takes no work from the first member's install until the vote. One that cannot stop goes through the fourth release first.
 
+### The seventh release retires no more rules
+
+Three things served only programs from before the sixth release, and are deleted: the empty answer to `start_of`, a cut's second question, and the writing of `cluster.toml.newest-mended`, which is still read.
+
+`Trust.OldestRules` stays at the fourth. The stored folders of all six releases open and can be voted up, so data does not stand in the way. But running the sixth release does not mean following its rules. A cluster that has yet to vote would stop taking work in the middle of a rolling upgrade. What could then be deleted is about 100 lines, by an estimate, and execution would keep every line, since those blocks are replayed. The Kafka gateway, which had the most to gain, demands the sixth rules by itself where it needs them.
+
 ### What failed
 
 `dev` proved a cluster ready by an empty append, and only then upgraded it, so it never became ready. It now votes first.

@@ -93,7 +93,6 @@ type Query struct {
 	//	*Query_Dictionary
 	//	*Query_SealOf
 	//	*Query_Listing
-	//	*Query_StartOf
 	//	*Query_Ranges
 	Question      isQuery_Question `protobuf_oneof:"question"`
 	unknownFields protoimpl.UnknownFields
@@ -257,15 +256,6 @@ func (x *Query) GetListing() *ListingQuery {
 	return nil
 }
 
-func (x *Query) GetStartOf() string {
-	if x != nil {
-		if x, ok := x.Question.(*Query_StartOf); ok {
-			return x.StartOf
-		}
-	}
-	return ""
-}
-
 func (x *Query) GetRanges() *OffsetsQuery {
 	if x != nil {
 		if x, ok := x.Question.(*Query_Ranges); ok {
@@ -323,10 +313,6 @@ type Query_Listing struct {
 	Listing *ListingQuery `protobuf:"bytes,33,opt,name=listing,proto3,oneof"`
 }
 
-type Query_StartOf struct {
-	StartOf string `protobuf:"bytes,22,opt,name=start_of,json=startOf,proto3,oneof"` // a group; only the last release asks, and the answer is empty
-}
-
 type Query_Ranges struct {
 	// Each lane's start and then its end, once the broker has executed every block that it had accepted when it was asked.
 	Ranges *OffsetsQuery `protobuf:"bytes,50,opt,name=ranges,proto3,oneof"`
@@ -353,8 +339,6 @@ func (*Query_Dictionary) isQuery_Question() {}
 func (*Query_SealOf) isQuery_Question() {}
 
 func (*Query_Listing) isQuery_Question() {}
-
-func (*Query_StartOf) isQuery_Question() {}
 
 func (*Query_Ranges) isQuery_Question() {}
 
@@ -1400,7 +1384,7 @@ const file_query_proto_rawDesc = "" +
 	"\vquery.proto\x12\btallylog\x1a\rcluster.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\x1a\x0esnapshot.proto\"B\n" +
 	"\tQueryCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xad\x05\n" +
+	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\x96\x05\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06attest\x18\x02 \x01(\bR\x06attest\x12\x1d\n" +
@@ -1420,11 +1404,10 @@ const file_query_proto_rawDesc = "" +
 	"dictionary\x18\x1e \x01(\v2\x14.tallylog.DictionaryH\x00R\n" +
 	"dictionary\x12\x19\n" +
 	"\aseal_of\x18  \x01(\rH\x00R\x06sealOf\x122\n" +
-	"\alisting\x18! \x01(\v2\x16.tallylog.ListingQueryH\x00R\alisting\x12\x1b\n" +
-	"\bstart_of\x18\x16 \x01(\tH\x00R\astartOf\x120\n" +
+	"\alisting\x18! \x01(\v2\x16.tallylog.ListingQueryH\x00R\alisting\x120\n" +
 	"\x06ranges\x182 \x01(\v2\x16.tallylog.OffsetsQueryH\x00R\x06rangesB\n" +
 	"\n" +
-	"\bquestion\"8\n" +
+	"\bquestionJ\x04\b\x16\x10\x17\"8\n" +
 	"\fListingQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\"W\n" +
@@ -1632,7 +1615,6 @@ func file_query_proto_init() {
 		(*Query_Dictionary)(nil),
 		(*Query_SealOf)(nil),
 		(*Query_Listing)(nil),
-		(*Query_StartOf)(nil),
 		(*Query_Ranges)(nil),
 	}
 	file_query_proto_msgTypes[7].OneofWrappers = []any{}

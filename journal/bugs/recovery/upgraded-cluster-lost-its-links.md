@@ -12,7 +12,7 @@ This is row 4.4 of the list of known faults.
 - A broker takes a plan that has what its chain proves, so one backup is enough. The opening keeps the backup's later contacts, and the broker still wants a quorum of those.
 - An export waits until it has every change that its client has heard of, and otherwise fails.
 
-**A bug in the fix.** A new client saved the mended chain in `cluster.toml.newest`, and every client of the fifth release that shared the file then refused to start. An independent tester (a model) found that. Under the fifth rules, such a chain goes to `cluster.toml.newest-mended`. `TestACopyThatTheFifthReleaseCannotFollowIsKeptOutOfItsWay` shows it.
+**A bug in the fix.** A new client saved the mended chain in `cluster.toml.newest`, and every client of the fifth release that shared the file then refused to start. An independent tester (a model) found that. Under the fifth rules, the sixth release put such a chain in `cluster.toml.newest-mended`. Later ones only read that file, so `TestACopyThatTheSixthReleaseKeptOutOfTheFifthsWayIsStillRead` has replaced `TestACopyThatTheFifthReleaseCannotFollowIsKeptOutOfItsWay`.
 
 **Another,** which CI showed. In a cluster that an earlier release had recovered, brokers could restate the new rules just before the upgrade opened its era. Clients take a link of that first era for given up unless its approvals name the recovery, so they never got past it. Brokers now wait for the opening. `TestNothingIsRestatedBeforeAnUpgradesEraOpens` shows it.
 

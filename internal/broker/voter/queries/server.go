@@ -257,8 +257,6 @@ func (s *Server) answer(h History, peer identity.Peer, query *wire.Query, bundle
 		return s.seal(peer, wire.TopicID(q.SealOf), query)
 	case *wire.Query_Listing:
 		return s.listing(peer, query)
-	case *wire.Query_StartOf: // the last release asks after a description, which has refused any moved start
-		return &wire.QueryAnswer{}, nil
 	case *wire.Query_Readership:
 		return s.readership(peer, q.Readership)
 	case *wire.Query_Dictionary:
