@@ -394,7 +394,7 @@ func ageClusterFile(t *testing.T, profile string, age time.Duration) string {
 
 // Member 1's folder is from before the change, so its broker is an honest one that missed it, and truly knows of none.
 func TestAClientThatCanKeepNoFileIsNotMisledBesideABrokerThatIsBehind(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	madeup.Test(t, func(t *testing.T) {
 		_ = wantNoEvent(t, dialFromMemory(t, serveWithReplacedKey(t, true).MemberProfile(0)), 10*time.Second)
 	})
@@ -604,7 +604,7 @@ func TestARecoveryFromAnOlderBackupKeepsItsSignersRevocations(t *testing.T) {
 }
 
 func TestARecoveryKeepsARevocationThatNoSignerHasNoted(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	wantRevocationKept(t, false)
 }
 

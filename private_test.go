@@ -518,7 +518,7 @@ func TestAnEventThatIsSpoiltForOneReaderOpensForNone(t *testing.T) {
 }
 
 func TestNoDiskKeepsASendForAReaderThatWasRemovedMeanwhile(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	madeup.Test(t, func(t *testing.T) {
 		r := newPrivateRig(t)
 		var first []byte

@@ -56,7 +56,7 @@ func TestBrokersRestateAConfigurationWhoseLinksAllHaveLost(t *testing.T) {
 }
 
 func TestTheFifthReleaseCanFollowAChainWhoseLinksWereLost(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	l := startWithLostLinks(t)
 	for id := range wire.Seat(3) {
 		l.Restart(id)
@@ -68,7 +68,7 @@ func TestTheFifthReleaseCanFollowAChainWhoseLinksWereLost(t *testing.T) {
 
 // Brokers 2 and 3 stand for voters that have left since, and destroyed their keys.
 func TestLostLinksAreMendedWithoutAQuorumOfTheVotersOfThen(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	l := startWithLostLinks(t)
 	l.Restart(0)
 	l.Restart(1)

@@ -193,7 +193,7 @@ func damageNewestFrame(t *testing.T, from int) {
 
 // The events' own bytes are sound at every broker.
 func TestEventsOutliveTheSameDamageInEveryCopyOfTheirChaptersIndex(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	l, want := withOneChapter(t)
 	for _, n := range l.Nodes {
 		n.Kill()

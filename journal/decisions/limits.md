@@ -64,7 +64,7 @@ The README still called bugs some things that are outside the assumptions, or th
 
 | Moved to the limits | What was tried against it |
 |---|---|
-| A machine that is rolled back unnoticed, beside f liars | If every restart needed a quorum's leave, no cluster could return from a power loss, and a snapshot with memory is no restart. A broker that forgets its votes is one more fault than f |
+| A machine that is rolled back unnoticed, beside f liars | If every restart needed a quorum's leave, no cluster could return from a power loss, and a snapshot with memory is no restart. A counter outside the machine would do, but that is one more thing that must not go back. A broker that forgets its votes is one more fault than f |
 | Every copy of a chapter's index is damaged alike | Only the index says which batches were appended, and in what order. Parity would raise the number of bits, and the same damage to the parity would lose it again |
 | A recovery from an old backup loses the revocations of members that do not sign | No disk that is left has them. To wait for every member lets a hostile one prevent the recovery. To shut out all who did not sign would work, but would stop every participant, though most revoked nothing |
 | A client that missed a change of keys is misled | It takes f+1 keys that are stolen or hostile. Beside honest brokers that missed the change too, the client sees what it would in a cluster that never had one |

@@ -60,7 +60,7 @@ func TestNoOpeningGivesUpAChangeOfKeys(t *testing.T) {
 }
 
 func TestARecoveryLeavesTheFourthRulesInForce(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	l := newLife(t, identity.FourthRules)
 	if c, _ := l.recoverFrom(l.State, l.export()); c.Rules() != identity.FourthRules {
 		t.Errorf("the cluster has rules %d, for which it never voted", c.Rules())

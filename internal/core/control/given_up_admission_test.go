@@ -10,7 +10,7 @@ import (
 )
 
 func TestARecoveryThatGivesUpAnAdmissionLeavesTheNewcomerNoRightToRead(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	l := newLife(t, identity.NewestRules)
 	backup := l.State.Clone()
 	l.vote(func(c *wire.Cluster) { _ = identity.Admit(c, l.Keys.Member(4)) })
@@ -29,7 +29,7 @@ func TestACandidatesBareWordOfItsHistoryDoesNotSeatIt(t *testing.T) {
 }
 
 func TestARecoveryKeepsAPublishedReadingKeyThatReplacedARevokedReaders(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	l := newLife(t, identity.NewestRules)
 	l.vote(func(c *wire.Cluster) { c.Members[3].ReadingKey = l.readingKey() })
 	backup, replacement := l.State.Clone(), l.readingKey()

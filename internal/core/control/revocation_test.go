@@ -148,7 +148,7 @@ func TestTheThiefOfSixteenAdminKeysCannotKeepOutARevocation(t *testing.T) {
 }
 
 func TestTheThiefOfSixteenAdminKeysCannotKeepOutAnAdminThatIsNoNewer(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	revokeBesideSixteenStolenKeys(t, 0)
 }
 

@@ -39,7 +39,7 @@ func TestAfterTheVoteAGroupWhoseStartWasMovedIsRefusedUnlessItHasWorked(t *testi
 }
 
 func TestAGroupThatWorkedFromAMovedStartIsToldFromASoundOne(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	f := movedUnderThirdRules(t)
 	f.join(0)
 	f.block()
@@ -51,7 +51,7 @@ func TestAGroupThatWorkedFromAMovedStartIsToldFromASoundOne(t *testing.T) {
 
 // A broker that lies, lags or is of an earlier release can have the join ordered, and the third rules must execute as recorded.
 func TestBeforeTheVoteAnOrderedJoinDoesNotBeginAGroupWhoseStartWasMoved(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	f := movedUnderThirdRules(t)
 	if _, refusal := f.tryJoin(f.peer(0)); refusal == nil {
 		t.Error("it has joined")

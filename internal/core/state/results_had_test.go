@@ -48,7 +48,7 @@ func TestResultsThatOthersAwaitDoNotDisplaceThoseOfAProducerThatIsCutOff(t *test
 }
 
 func TestAProducerThatIsCutOffKeepsResultsBeyondItsEvenShare(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	outwaitHoarders(t, batch.MaxEvents)
 }
 

@@ -25,3 +25,9 @@ func Race(t *testing.T) {
 	t.Helper()
 	Bug(t)
 }
+
+// Limit is Bug for a test that asks for more than the manual promises. If it ever passes, the manual can promise more.
+func Limit(t *testing.T) {
+	t.Helper()
+	Bug(t)
+}

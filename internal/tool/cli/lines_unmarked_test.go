@@ -65,7 +65,7 @@ func TestUTF16ThatReadsAsOtherTextIsStoredByteForByte(t *testing.T) {
 }
 
 func TestUTF16ThatReadsAsOtherTextIsRefused(t *testing.T) {
-	known.Bug(t)
+	known.Limit(t)
 	for _, text := range []string{"付款", "上海分行:付款", "પટેલ:ચુકવણી", "あい:いえ\n"} {
 		saved, err := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(text)
 		if err != nil {

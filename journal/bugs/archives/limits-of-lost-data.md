@@ -74,3 +74,5 @@ Take two runs that are the same until each broker has last read some event befor
 - **A vote on whatever is found later** leaves it to the brokers to call an event lost. They cannot know of a backup that has it, or of a peer's disk that is only unplugged, and no broker serves a lost offset again. That would give up events which members could have restored.
 
 An independent reviewer (a model) broke this: on paper, a vote could say that members have no backup of a span, and cover any event in it that every broker later signs that it has read and found damaged, which gives up nothing sound or merely unplugged. So it is open.
+
+The same damage in every copy of an index has since moved from the known issues to [the manual](../../decisions/limits.md#a-second-list).

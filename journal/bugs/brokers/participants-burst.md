@@ -16,7 +16,7 @@ This is row S8 of the list of known faults.
 
 ## Each relay keeps its own count
 
-This is open. A participant that uses several relays has an allowance at each. `TestAParticipantGainsNoAllowanceByUsingMoreRelays` and `TestAParticipantAppendsItsAllowanceHoweverManyRelaysItUses` are marked.
+This is now a [stated limit](../../decisions/limits.md#a-second-list). A participant that uses several relays has an allowance at each. `TestAParticipantGainsNoAllowanceByUsingMoreRelays` and `TestAParticipantAppendsItsAllowanceHoweverManyRelaysItUses` are marked.
 
 **An attempt that was undone.** Brokers counted each participant's appended bytes, and relays stopped one that f+1 of them said was in debt. One producer then got 106% of its allowance, where it had got 183%. But an independent tester of stores (a model) ran eight producers on 64 KiB a second, and four ended with unknown outcomes after 30 s without an answer. When the debt cleared, every relay spent a burst, and nothing gave the producers turns. Refused batches could not be counted at all, since a hostile relay could then put an honest participant in debt.
 

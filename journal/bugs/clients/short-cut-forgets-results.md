@@ -20,4 +20,4 @@ That last case is part of row B7 of the list of known faults, which a model foun
 
 Under version 6 of the rules, each session that has results keeps an even share of three quarters of the room. That is 120 KiB among 50 sessions, and 1.2 KiB among 5,000. Only what lies beyond a share gives way, in the same order as before. `TestResultsThatOthersAwaitDoNotDisplaceThoseOfAProducerThatIsCutOff` failed before. It costs nothing but the vote.
 
-**Still open.** A producer that awaits more than its share can still lose results when the room overflows. `TestAProducerThatIsCutOffKeepsResultsBeyondItsEvenShare` is marked. Holding new batches back in place of forgetting was weighed and not built, since producers that died with large results would then stop their member's others for ten minutes.
+**What is left** is a [stated limit](../../decisions/limits.md#a-second-list). A producer that awaits more than its share can still lose results when the room overflows. `TestAProducerThatIsCutOffKeepsResultsBeyondItsEvenShare` is marked. Holding new batches back in place of forgetting was weighed and not built, since producers that died with large results would then stop their member's others for ten minutes.

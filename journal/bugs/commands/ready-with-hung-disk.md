@@ -16,6 +16,6 @@
 
 **A regression that was avoided.** `TallylogStalled` fires only for a ready broker, so a hung disk would have gone from a critical alert to a warning after ten minutes. `TallylogDiskHung` is critical after one.
 
-**Tests.** `TestABrokerWhoseSyncsHangIsNeitherReadyNorCounted`, `TestARelayThatIsCutOffFromTheBrokersIsAProblem`, `TestABrokerSaysWhileItHasNoRoomToCopyWhatWasGivenUp`, and a case of `TestEveryAccountOfHealthIsTheSameAndTrue`. That test's store which can dial only its broker now shows its own word too. On real processes, the probe failed at the first look after 10 s.
+**Tests.** `TestABrokerWhoseSyncsHangIsNeitherReadyNorCounted`, `TestARelayThatIsCutOffFromTheBrokersIsAProblem`, `TestABrokerSaysWhileItHasNoRoomToCopyWhatWasGivenUp`, and a case of `TestEveryAccountOfHealthIsTheSameAndTrue`. That test's store which can dial only its broker now shows its own word too. On real processes, the probe failed at the first look after 10 s. A relay whose packets were dropped was named from about 8 s on, until its stream closed at about 28 s.
 
-**Cost.** Each call to a disk takes a lock twice, which was not measured. `status` dials each relay twice. It still knows only of relays whose streams are open, so one that stays cut off is left to its own probe and alert.
+**Cost.** Each call to a disk takes a lock twice, which was not measured. `status` dials each relay twice. It still knows only of relays whose streams are open, so one that stays cut off is left to its own probe and alert, like one that was stopped. Brokers could remember closed streams' addresses, but every operator would then go on dialling machines that had been given up.

@@ -87,3 +87,5 @@ An independent reviewer (a model) broke this for the silence about a moved start
 In an attempt, the sixth rules refused each old group whose offsets were not its start, with no vote yet to confirm one. The marked test passed, but a sound group that had begun at offset 2 and stood at 4 was refused too. It was dropped, since it would stop every old group with a start at the upgrade, nearly all of them sound, and bring no event back.
 
 **Found by** the models that reviewed the third release.
+
+What the earlier rules executed has since moved from the known issues to [the manual](../../decisions/limits.md#a-second-list).

@@ -41,3 +41,5 @@ Take four brokers, and a client whose files are from before any change. In the f
 An independent reviewer (a model) tried leases for brokers (the liar and the leaked key renew them), keys that evolve, and changes that wait for every broker (one silent member stops them), and found no fix.
 
 **Found by** a model that tried to break an earlier fix.
+
+A client that has missed a change of keys has since moved from the known issues to [the manual](../../decisions/limits.md#a-second-list).

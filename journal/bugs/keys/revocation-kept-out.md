@@ -35,3 +35,5 @@ That row also says that such a send stays on disks under a revoked reader's key.
 A send must be stored before it is ordered. Let its bytes reach a hostile broker while the reader's key is in force, and let the revocation be ordered first. Until then the run is the same as one with no revocation, in which the send must go out. So no wait or check by the producer prevents it, and refusing the send afterwards takes back no bytes. To hold the revocation until all such sends have ended would let a silent producer delay it for good. Honest brokers could erase their copies, but the hostile one keeps its own.
 
 An independent reviewer (a model) broke this: on paper, a producer could split the send's wrapped key so that it takes f+1 brokers' shares, which honest brokers release only once the send is accepted and otherwise erase, leaving hostile ones nothing that the revoked key opens. So it is open. That was not built, since every reader, archive and export would then need f+1 brokers' shares for each envelope.
+
+An admin that is no newer than sixteen stolen keys, and a send that was under way, have since moved from the known issues to [the manual](../../decisions/limits.md#a-second-list).

@@ -37,3 +37,5 @@ A reader can still make a new proof that has no commit. Let it prove the event j
 An independent reviewer (a model) tried proofs that expire or name their height, which date the answer but cannot show a later commit offline, and found no fix.
 
 **Found by** the models that reviewed the third release.
+
+A commit that is cut from an archive's proof has since moved from the known issues to [the manual](../../decisions/limits.md#a-second-list).

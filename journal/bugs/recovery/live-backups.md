@@ -69,3 +69,5 @@ Each checkpoint is read once more and gains a few blocks, with no sync. About on
 `TestABackupThatOutlastsOneTopicsRetentionHasTheOtherTopicsEvents` lists a folder, and reads its chapters after one topic's retention has passed them. A broker cannot see that a copy is being made, so it can neither **wait** for one nor **refuse** it. It would have to keep every name that a listing may have seen for as long as any topic keeps an event under it. It could do that only by keeping the whole chapter, which breaks the other topic's retention, or by writing the kept part under the old name. The copy then has files from two moments, and may read the checkpoints last, when all that it listed are gone. With a fixed name for those too, it may read the checkpoint later than the bundles, and lack the chapters between, which were not on its list and which alone link the two. So no layout with a chain of files makes every such copy provable. `tallylog backup` exists for that reason.
 
 An independent reviewer (a model) broke this: on paper, it covers only a chain of files, and each topic could have its own files, with lasting names and a quorum's signatures inside, so that each proves itself whenever it is copied. So it is open.
+
+What a copy of a running folder lacks has since moved from the known issues to [the manual](../../decisions/limits.md#a-second-list).

@@ -138,3 +138,5 @@ That stops the cluster, and the same runs show that it must. Let r start on an e
 Each sync of the vote log is followed by one small write, its sync and a rename. It was timed only [together with the other fixes](../../decisions/measurement.md#what-the-fourth-releases-fixes-cost). A broker needs a writable state folder that outlives it, and a live copy of that folder can fail on the renamed file. A data or state folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery, even at an upgrade. A broker that was far behind when an earlier release stopped may be marked needlessly. So is one whose files of an earlier release were copied in two passes, or given an owner, a mode or a hard link after it stopped, and one that moves after going back. So is one that was ever restored over its files under an earlier release, though it has rejoined since. Only the dates of its blocks could tell that from a fresh restore, and a cluster whose time is ahead would then let a fresh one pass. More than f of those that upgrade at once take a recovery. The rule that does it also catches restores in place, and was kept, since a needless mark loses nothing.
 
 **Found by** the models that reviewed the third release, and by testers, models that did not write the code, on real processes.
+
+A machine that is rolled back unnoticed has since moved from the known issues to [the manual](../../decisions/limits.md#a-second-list).

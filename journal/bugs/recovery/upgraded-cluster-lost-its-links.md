@@ -33,3 +33,5 @@ The fifth release follows a change of voters only by making the vote again, with
 An independent reviewer (a model) broke this for the fifth release: on paper, a recovery's certificate that the admins are asked to sign is a link that it follows, and stopping Kafka clients once is only a cost. So it is open. An independent reviewer (a model) tried old vote logs and the present voters' word for a client that has only the old file, short of handing it a new one, and found no fix.
 
 **Found by** an independent tester of members and recovery (a model), on real processes.
+
+What the fifth release left has since moved from the known issues to [the manual](../../decisions/limits.md#a-second-list).
