@@ -89,21 +89,39 @@ func TestARetryThatIsCutAnewLandsBehindNoLaterRecord(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r, stays, moves := splitRig(t), keyIn(0, 2), keyIn(1, 2)
 		w := r.dial("p")
-		wantCode(t, w.append(unnumbered(0, stays+"first", moves+"moved")).ErrorCode, kerr.NotLeaderForPartition)
-		wantOffset(t, w.append(unnumbered(0, stays+"second")), 0)
-		wantCode(t, w.append(unnumbered(0, stays+"first")).ErrorCode, kerr.InvalidRecord)
+		wantCode(t, w.append(unnumbered(0, stays+"first", stays+"first", moves+"moved")).ErrorCode, kerr.NotLeaderForPartition)
+		wantOffset(t, w.append(dated(5, unnumbered(0, stays+"first"))), 0) // an equal, later payment
+		for range 2 {
+			wantCode(t, w.append(unnumbered(0, stays+"first")).ErrorCode, kerr.InvalidRecord)
+		}
 		wantOffset(t, w.append(unnumbered(0, stays+"first")), 1) // from its program, which has been told
 	})
 }
 
-func TestKafkaJSThatIsNotIdempotentHasNoPartOfASendStoredBeforeItsRetry(t *testing.T) {
+func TestKafkaJSThatIsNotIdempotentHasNoPartOfASendStoredAtASplit(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 2}, quietly)
 		r.propose(tallylog.SplitTopic(topic, 4))
 		w, a, b, c := r.beside().dial("p"), keyIn(0, 4)+"a", keyIn(1, 4)+"b", keyIn(3, 4)+"c"
 		wantCode(t, w.append(likeKafkaJS(together(unnumbered(0, a), unnumbered(1, b, c)))).ErrorCode, kerr.NotLeaderForPartition)
-		wantOffset(t, w.append(likeKafkaJS(together(unnumbered(1, b), unnumbered(0, a), unnumbered(3, c)))), 0)
+		again := likeKafkaJS(together(unnumbered(3, c), unnumbered(1, b), unnumbered(0, a)))
+		wantCode(t, w.append(again).ErrorCode, kerr.InvalidRecord)
+		r.wantPlaces()
+		wantOffset(t, w.append(again), 0) // from its program, which has been told
 		r.wantPlaces("0/0 a", "1/0 b", "3/0 c")
+	})
+}
+
+// An older sarama gives no name, has several requests under way, and dates each retry anew.
+func TestAClientThatIsTakenForKafkaJSHasNoRetryLandBehindALaterRecord(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 2}, quietly)
+		r.propose(tallylog.SplitTopic(topic, 4))
+		w, stays := r.beside().dial("p"), keyIn(0, 4)
+		wantCode(t, w.append(likeKafkaJS(together(unnumbered(0, stays+"first"), unnumbered(1, keyIn(3, 4)+"moved")))).ErrorCode, kerr.NotLeaderForPartition)
+		wantOffset(t, w.append(likeKafkaJS(unnumbered(0, stays+"second"))), 0)
+		wantCode(t, w.append(likeKafkaJS(dated(5, unnumbered(0, stays+"first")))).ErrorCode, kerr.InvalidRecord)
+		wantOffset(t, w.append(likeKafkaJS(together(unnumbered(0, stays+"beside another refusal"), unnumbered(9, "astray")))), 1)
 	})
 }
 
@@ -185,6 +203,12 @@ func TestFranzThatIsNotIdempotentKeepsEachKeysOrderAcrossASplit(t *testing.T) {
 func TestSaramaThatIsNotIdempotentKeepsEachKeysOrderAcrossASplit(t *testing.T) {
 	config := sarama.NewConfig()
 	config.Producer.Partitioner = sarama.NewMurmur2Partitioner
+	unnumberedAcrossASplit(t, saramaSender(config))
+}
+
+func TestSaramaThatGivesNoNameKeepsEachKeysOrderAcrossASplit(t *testing.T) {
+	config := sarama.NewConfig()
+	config.Producer.Partitioner, config.Version, config.ApiVersionsRequest = sarama.NewMurmur2Partitioner, sarama.V2_1_0_0, false
 	unnumberedAcrossASplit(t, saramaSender(config))
 }
 

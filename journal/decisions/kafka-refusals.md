@@ -40,13 +40,13 @@ A record with no sequence is never moved. The first such batch of a connection g
 | Java 3.6 | 199 | 0.33 s |
 | sarama | 224 | 0.44 s |
 | librdkafka 2.0.2 | 302 | 0.46 s |
-| kafka-go | 600 | 0.91 s. By its source, it asks only every `MetadataTTL` |
+| kafka-go | 600 | 0.91 s. Three later runs had up to 2,000 within 2.5 s, since it asks only by its own timer |
 | KafkaJS, one send at a time | 2 | 0.04 s |
 
 Reading the code showed two holes in that design.
 
 - **A gateway that has not heard of the split** sends the batch, and the Go producer under it would move the records when the cluster turns it back. So the producer has *fixed* sends, which it drops from a batch as it makes that again. Ending the session lost on paper: other connections' batches would get an error that clients retry, and could change places. A batch for each send lost too, since a request can have 512 partitions.
-- **sarama cuts a retry anew.** The records of the first batch that did not have to move could come back alone, and land behind later ones. So the connection keeps that one batch's hashes, and refuses each once.
+- **sarama cuts a retry anew.** The records of the first batch that did not have to move could come back alone, and land behind later ones. So the connection keeps those records' hashes, and refuses each once. At first the hashes had timestamps, and a client that may be KafkaJS was spared, so that its rebuilt retry would pass. But an older sarama is taken for KafkaJS, and dates its retries anew. `TestAClientThatIsTakenForKafkaJSHasNoRetryLandBehindALaterRecord` failed until such a client's hashes had no timestamps. On paper, a later record that equals one of them in all that is hashed can be refused in its place, and the retry can then land late, as any retry can if its client is not idempotent and has several requests under way.
 
 `--partitions` was meant above all for producers that are not idempotent, and no longer helps them. An exception for it lost on paper, since one gateway with the flag and one without reorder a key as before. With `acks=0` records are still moved, since a refusal would lose them in silence until the client next asked for metadata.
 

@@ -102,12 +102,13 @@ type Conn struct {
 	writer    *Writer
 	sightings sightings // of that writer
 	moves     *moves
-	nudges    map[string]*nudge // by topic
+	nudged    map[string]uint32 // by topic, the count of lanes for which it has had errNudge
+	doomed    map[uint64]int    // how often records with each print are still to be refused
 }
 
 // NewConn costs nothing until it is used. The caller must close it.
 func (a *Appender) NewConn() *Conn {
-	return &Conn{appender: a, moves: newMoves(), nudges: map[string]*nudge{}}
+	return &Conn{appender: a, moves: newMoves(), nudged: map[string]uint32{}, doomed: map[uint64]int{}}
 }
 
 // Close frees the connection's session once all its runs have their answers.

@@ -51,7 +51,7 @@ type move struct {
 
 // mustMove reports whether any of a run's keys has another lane among so many.
 func (r *Run) mustMove(lanes uint32) bool {
-	return slices.ContainsFunc(r.Events, func(e lane.Fields) bool { return e.Choice.Among(lanes) > uint32(r.Partition) })
+	return lanes > 1 && slices.ContainsFunc(r.Events, func(e lane.Fields) bool { return e.Choice.Among(lanes) > uint32(r.Partition) })
 }
 
 func newMoves() *moves {

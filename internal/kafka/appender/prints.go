@@ -40,6 +40,14 @@ func (p *prints) of(e *lane.Fields) uint64 {
 	return maphash.Bytes(p.seed, e.AppendContents(le.AppendUint64(nil, uint64(records.Millis(e)))))
 }
 
+// ofRetry hashes what one of a run's records will have again in its retry.
+func (p *prints) ofRetry(r *Run, e *lane.Fields) uint64 {
+	if r.Rebuilds {
+		return maphash.Bytes(p.seed, e.AppendContents(nil))
+	}
+	return p.of(e)
+}
+
 // add takes a claimed run.
 func (p *prints) add(r *Run) {
 	if r.note == (batch.Note{}) {

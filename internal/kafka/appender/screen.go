@@ -35,11 +35,16 @@ func (c *Conn) Screen(runs []*Run) {
 		default:
 			r.Err = c.checkCount(r)
 		}
-		failure = cmp.Or(failure, r.Err)
+		if r.Numbered() || errors.Is(r.Err, errSplit) {
+			failure = cmp.Or(failure, r.Err)
+		}
 	}
 	for _, r := range runs {
 		if r.Rebuilds { // its client fails or retries the whole request
 			r.Err = cmp.Or(r.Err, failure)
+		}
+		if errors.Is(r.Err, errNudge) {
+			c.doom(r)
 		}
 	}
 }
@@ -54,43 +59,36 @@ func (r *Run) checkKeys() error {
 	return fmt.Errorf("%w: %w", errKeyless, kerr.InvalidRecord)
 }
 
-// nudge is the one run of a connection and a count of lanes that got errNudge.
-type nudge struct {
-	lanes uint32
-	// stayed has the prints of its keyed records that did not have to move. A client that cuts its retry
-	// anew, as sarama does, could send them alone, and they would land behind its later records.
-	stayed map[uint64]bool
-}
-
 // checkCount refuses a run with no numbers if a split has moved one of its keys. Its
 // client may have sent later records of that key to the new lane, through any gateway.
 func (c *Conn) checkCount(r *Run) error {
-	if len(r.Counts) == 1 {
-		return nil
-	}
-	lanes, last := r.Counts[0], c.nudges[r.Topic]
-	switch retried := last != nil && last.strike(c.appender.prints, r); {
-	case !retried && !r.mustMove(lanes):
-		return nil
-	case last != nil && last.lanes == lanes:
-		return errOldCount
-	}
-	last = &nudge{lanes, map[uint64]bool{}}
-	for _, e := range r.Events {
-		// A client that Rebuilds has no order among the sends that it has under way, and its retry goes by the new count.
-		if !r.Rebuilds && e.Choice != 0 && e.Choice.Among(lanes) == uint32(r.Partition) {
-			last.stayed[c.appender.prints.of(&e)] = true
+	retried := false
+	for i := 0; i < len(r.Events) && len(c.doomed) > 0; i++ {
+		if hash := c.appender.prints.ofRetry(r, &r.Events[i]); c.doomed[hash] > 0 {
+			if retried, c.doomed[hash] = true, c.doomed[hash]-1; c.doomed[hash] == 0 {
+				delete(c.doomed, hash)
+			}
 		}
 	}
-	c.nudges[r.Topic] = last
-	return errNudge
+	switch lanes := r.Counts[0]; {
+	case retried:
+		return errOldCount
+	case !r.mustMove(lanes):
+		return nil
+	case c.nudged[r.Topic] == lanes:
+		return errOldCount
+	default:
+		c.nudged[r.Topic] = lanes
+		return errNudge
+	}
 }
 
-// strike forgets those of the nudge's records that a run has, and reports whether there were any.
-func (n *nudge) strike(p *prints, r *Run) bool {
-	before := len(n.stayed)
-	for i := 0; i < len(r.Events) && len(n.stayed) > 0; i++ {
-		delete(n.stayed, p.of(&r.Events[i]))
+// doom has the retry of a run that got errNudge refused, even in part. A client that cuts it anew, as sarama does,
+// could send the records that need not move alone, and they would land behind its later ones.
+func (c *Conn) doom(r *Run) {
+	for _, e := range r.Events {
+		if e.Choice != 0 && e.Choice.Among(r.Counts[0]) == uint32(r.Partition) {
+			c.doomed[c.appender.prints.ofRetry(r, &e)]++
+		}
 	}
-	return len(n.stayed) < before
 }
