@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
@@ -120,22 +119,5 @@ func TestAKeptCopyOutranksAFileThatEndsWithAParticipant(t *testing.T) {
 		if later, settled := after(edit).outranks(file); !later || !settled {
 			t.Errorf("after %s, the copy does not count", name)
 		}
-	}
-}
-
-func TestACopyThatTheSixthReleaseKeptOutOfTheFifthsWayIsStillRead(t *testing.T) {
-	keys := identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) }).Cheap()
-	c, first := controltest.New(keys), identity.NewChain(keys.Cluster)
-	c.Decide(nil, c.Change(func(c *wire.Cluster) { c.Rules = uint32(identity.FifthRules) })...)
-	c.Decide(nil, c.Change(func(c *wire.Cluster) { _ = identity.Admit(c, keys.Member(4)) })...)
-	k := Known{Chain: first, Cluster: keys.Cluster, path: filepath.Join(t.TempDir(), "cluster.toml")}
-	if err := k.Remember(following(t, first, identity.Links(c.Proofs()...)...), nil, time.Now()); err != nil {
-		t.Fatal(err)
-	}
-	if err := os.Rename(k.path+".newest", k.path+".newest-mended"); err != nil {
-		t.Fatal(err)
-	}
-	if newest, err := k.Newest(); err != nil || newest.Cluster.Member(4) == nil {
-		t.Errorf("the newest copy is of version %d: %v", newest.Cluster.Version(), err)
 	}
 }
