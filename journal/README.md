@@ -43,6 +43,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [earlier-figures](decisions/earlier-figures.md) | Figures of earlier builds |
 | [early-execution](decisions/early-execution.md) | From a held bundle to an executed block |
 | [history-gives-way](decisions/history-gives-way.md) | Backlogs and refills give way to new events |
+| [spool](decisions/spool.md) | A backlog waits in lane order, and a sweep reads its bundles once |
 | [homes-at-full-size](decisions/homes-at-full-size.md) | What homes add to the tail and the cost at full size |
 | [producers-off-voters](decisions/producers-off-voters.md) | A client that only produces hangs up on most voters |
 | [site-return](decisions/site-return.md) | A backlog must not keep other members late |

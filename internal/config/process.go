@@ -20,6 +20,7 @@ import (
 const (
 	defaultCache = 512 << 20
 	minCache     = 16 << 20
+	minSpool     = 1 << 20
 
 	defaultArchiveReads, minArchiveReads = 256 << 20, 1 << 20
 )
@@ -103,6 +104,7 @@ type BrokerFile struct {
 	State      string `toml:"state,omitempty"`
 	Listen     string `toml:"listen,omitempty"`
 	CacheBytes Size   `toml:"cache_bytes,omitempty"`
+	SpoolBytes Size   `toml:"spool_bytes,omitempty"`
 	SendBytes  Size   `toml:"send_bytes,omitempty"`
 	Metrics    string `toml:"metrics,omitempty"`
 	// AuditLog gives a record of connections, reads and changes (cost not measured). It is off, since its
@@ -121,12 +123,12 @@ type Broker struct {
 	Identity
 	Data string
 	// State is a folder for what must not be restored with Data.
-	State             string
-	Listen, Advertise string
-	CacheBytes        int
-	SendBytes         int64 // 0 for the default
-	Metrics           Metrics
-	AuditLog          string // a path, or empty
+	State                 string
+	Listen, Advertise     string
+	CacheBytes            int
+	SpoolBytes, SendBytes int64 // 0 for the default
+	Metrics               Metrics
+	AuditLog              string // a path, or empty
 	// Archive is a bucket's URL, a folder's whole path, or empty.
 	Archive          string
 	S3               S3
@@ -167,11 +169,14 @@ func (file BrokerFile) loadAt(path, advertise string) (*Broker, error) {
 	if int64(cache) < minCache {
 		return nil, fmt.Errorf("%s: cache_bytes must be at least %s", path, Size(minCache))
 	}
+	if file.SpoolBytes != 0 && file.SpoolBytes < minSpool {
+		return nil, fmt.Errorf("%s: spool_bytes must be at least %s", path, Size(minSpool))
+	}
 	advertise = cmp.Or(advertise, member.Address)
 	listen := cmp.Or(file.Listen, advertise)
 	metrics, err := MetricsAt(file.Metrics, listen)
 	b := &Broker{
-		Identity: id, Data: Beside(path, file.Data), State: file.stateFolder(path), CacheBytes: int(cache), SendBytes: int64(file.SendBytes),
+		Identity: id, Data: Beside(path, file.Data), State: file.stateFolder(path), CacheBytes: int(cache), SpoolBytes: int64(file.SpoolBytes), SendBytes: int64(file.SendBytes),
 		Listen: listen, Advertise: advertise, Metrics: metrics, AuditLog: besideIfSet(path, file.AuditLog),
 	}
 	return b, in(path, cmp.Or(required("data", file.Data), err, file.loadArchive(path, b)))

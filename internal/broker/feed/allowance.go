@@ -24,6 +24,7 @@ type allowance struct {
 	grown  uint64 // the cost of all that was appended since then
 
 	far          bool   // behind
+	ungathered   bool   // so far that its home is to gather nothing for it
 	end, arrived uint64 // the lane's at the last survey, and the events since the one before
 }
 

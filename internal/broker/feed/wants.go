@@ -47,7 +47,7 @@ func (f *Feed) tellWant(id wire.WorkerID) {
 		want.Topic = c.hello.Topic
 		for _, g := range c.grantsHere() {
 			if s := c.subscriptions[g.Lane]; s != nil {
-				if want.Lanes = append(want.Lanes, g.Lane); s.allowance.far {
+				if want.Lanes = append(want.Lanes, g.Lane); s.allowance.ungathered {
 					want.FarBehind = append(want.FarBehind, g.Lane)
 				}
 			}

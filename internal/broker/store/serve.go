@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/keep"
 	"github.com/tallyway/tallylog/internal/broker/link/pass"
+	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
 	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -15,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
+	"github.com/tallyway/tallylog/internal/storage/spool"
 )
 
 // reply answers one call.
@@ -70,6 +72,14 @@ func (s *Store) answerBulk(m *wire.StoreCall, body []byte, r reply) (func(), err
 			reading := storelink.NewReading(parts, s.readMemory(parts), r.parts)
 			reading.AskDisk(s.cfg.Loop, s.cfg.Disk, s.cfg.Fatal)
 			reading.Take(nil, 0, nil)
+		}, err
+	case *wire.StoreCall_Spool:
+		call, err := spoollink.CallIn(kind.Spool)
+		return func() {
+			s.cfg.Spooled(call.Stamp, call.Asks, func(pieces []spool.Piece) {
+				answer, body := spoollink.Answer(pieces)
+				r(answer, body...)
+			})
 		}, err
 	case *wire.StoreCall_Manifest:
 		parts, err := storelink.ParseParts(kind.Manifest)

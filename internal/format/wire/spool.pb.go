@@ -326,6 +326,7 @@ type SweptRun struct {
 	Rows          uint32                 `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
 	Before        []byte                 `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"` // the running hash ahead of the first row
 	After         []byte                 `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`   // and behind the last, which checks them all
+	More          bool                   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`    // the lane's next events will follow
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +401,13 @@ func (x *SweptRun) GetAfter() []byte {
 		return x.After
 	}
 	return nil
+}
+
+func (x *SweptRun) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 // SweepAnswer has holdings if it answers the oldest unanswered survey, and otherwise ends a step.
@@ -527,6 +535,7 @@ type LaneHolding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bounds        []uint64               `protobuf:"varint,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"` // the first offset and the end of each range, in order
 	Owners        []*LateOwner           `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`
+	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"` // of the lane, as far as the home knows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +582,13 @@ func (x *LaneHolding) GetOwners() []*LateOwner {
 		return x.Owners
 	}
 	return nil
+}
+
+func (x *LaneHolding) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
 }
 
 // LateOwner is a worker that is behind on a lane of its own at a home.
@@ -852,14 +868,15 @@ const file_spool_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x01(\v2\x13.tallylog.EventRowsR\x04rows\x12\x12\n" +
 	"\x04time\x18\x03 \x03(\x03R\x04time\x12\x16\n" +
 	"\x06height\x18\x04 \x03(\x04R\x06height\x12\x16\n" +
-	"\x06shared\x18\x05 \x03(\bR\x06shared\"\x8a\x01\n" +
+	"\x06shared\x18\x05 \x03(\bR\x06shared\"\x9e\x01\n" +
 	"\bSweptRun\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\rR\x04rows\x12\x16\n" +
 	"\x06before\x18\x05 \x01(\fR\x06before\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\fR\x05after\"n\n" +
+	"\x05after\x18\x06 \x01(\fR\x05after\x12\x12\n" +
+	"\x04more\x18\a \x01(\bR\x04more\"n\n" +
 	"\vSweepAnswer\x123\n" +
 	"\bholdings\x18\x01 \x01(\v2\x17.tallylog.SpoolHoldingsR\bholdings\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -867,10 +884,11 @@ const file_spool_proto_rawDesc = "" +
 	"\rSpoolHoldings\x12+\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x15.tallylog.LaneHoldingR\x05lanes\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x03R\bcapacity\x12\x12\n" +
-	"\x04room\x18\x03 \x01(\x03R\x04room\"R\n" +
+	"\x04room\x18\x03 \x01(\x03R\x04room\"d\n" +
 	"\vLaneHolding\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12+\n" +
-	"\x06owners\x18\x02 \x03(\v2\x13.tallylog.LateOwnerR\x06owners\"7\n" +
+	"\x06owners\x18\x02 \x03(\v2\x13.tallylog.LateOwnerR\x06owners\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"7\n" +
 	"\tLateOwner\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06yields\x18\x02 \x01(\bR\x06yields\"a\n" +

@@ -189,6 +189,15 @@ func Discard(folder FS, name string) error {
 	return nil
 }
 
+// Shrink frees all but the start of a file that is no longer wanted, step by step.
+func Shrink(f File) error {
+	size, err := f.Size()
+	for ; size > discardStep && err == nil; size -= discardStep {
+		err = f.Truncate(RoundUp(size - discardStep))
+	}
+	return err
+}
+
 // DiscardSlowly is Discard for a file that may be large. Freeing much space at once can hold up
 // every write to the disk, so it shortens the file step by step, under a temporary name.
 func DiscardSlowly(folder FS, name string) error {
@@ -201,10 +210,10 @@ func DiscardSlowly(folder FS, name string) error {
 		if err = folder.Rename(name, temp); err == nil {
 			name, err = temp, folder.SyncDir()
 		}
-		for ; size > discardStep && err == nil; size -= discardStep {
-			err = f.Truncate(RoundUp(size - discardStep))
+		if err != nil {
+			return err
 		}
-		return err
+		return Shrink(f)
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !IsFull(err) {
 		return err

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 const slowReadsRate = 2000
@@ -36,7 +34,6 @@ func onlyGroupStartsLate(l *load, rate int) []figure {
 }
 
 func TestALateGroupCatchesUpThoughScatteredReadsAreSlow(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	for _, f := range (overload{script: onlyGroupStartsLate, rate: slowReadsRate, site: slowReads}).measure(t, 1) {
 		if !f.met() {

@@ -32,6 +32,9 @@ type Extent struct {
 // Span is a range of a body's bytes.
 type Span struct{ Offset, Length int64 }
 
+// End returns the offset of the byte after it.
+func (s Span) End() int64 { return s.Offset + s.Length }
+
 // To returns the span that goes on to the end of a later one.
 func (s Span) To(last Span) Span { return Span{s.Offset, last.Offset + last.Length - s.Offset} }
 

@@ -7,22 +7,22 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 )
 
-// cache keeps what was last used of some chapters, within a number of bytes. It has room for two of any size.
-type cache[V interface{ size() int }] struct {
-	*lru.Cache[key, V]
+// cache keeps what was last used of some chapters or bundles, within a number of bytes. It has room for two of any size.
+type cache[K comparable, V interface{ size() int }] struct {
+	*lru.Cache[K, V]
 	room atomic.Int64
 }
 
-func newCache[V interface{ size() int }](bytes int64) *cache[V] {
-	c := &cache[V]{}
+func newCache[K comparable, V interface{ size() int }](bytes int64) *cache[K, V] {
+	c := &cache[K, V]{}
 	c.room.Store(bytes)
-	c.Cache, _ = lru.NewWithEvict(math.MaxInt, func(_ key, v V) { c.room.Add(weigh(v.size())) }) // fails only for a size below 1
+	c.Cache, _ = lru.NewWithEvict(math.MaxInt, func(_ K, v V) { c.room.Add(weigh(v.size())) }) // fails only for a size below 1
 	return c
 }
 
 func weigh(size int) int64 { return int64(size) + 4<<10 }
 
-func (c *cache[V]) put(k key, v V) {
+func (c *cache[K, V]) put(k K, v V) {
 	for c.room.Add(-weigh(v.size())); ; c.Remove(k) {
 		if had, _ := c.ContainsOrAdd(k, v); !had {
 			break

@@ -134,8 +134,8 @@ func (ks keys) with(k key) keys {
 // only in memory, so reads never write; after a restart it is found again.
 type catalog struct {
 	fs             disk.FS
-	summaries      *cache[*filed]
-	payloadIndexes *cache[*payloadIndex]
+	summaries      *cache[key, *filed]
+	payloadIndexes *cache[key, *payloadIndex]
 
 	mu    sync.Mutex // never held during a disk call
 	known keys       // with a file
@@ -147,7 +147,7 @@ type catalog struct {
 func newCatalog(folder disk.FS, names []string) *catalog {
 	s := &catalog{fs: folder, known: keysNamed(names, kindChapter)}
 	s.sound = s.known
-	s.summaries, s.payloadIndexes = newCache[*filed](summaryCacheBytes), newCache[*payloadIndex](tableCacheBytes)
+	s.summaries, s.payloadIndexes = newCache[key, *filed](summaryCacheBytes), newCache[key, *payloadIndex](tableCacheBytes)
 	return s
 }
 

@@ -106,12 +106,22 @@ func (p *laneSpan) rowsSpan(from, to uint64) chapter.Span {
 	return chapter.Span{Offset: p.rowsAt + int64(from-p.Start.End)*chapter.RowSize, Length: int64(to-from) * chapter.RowSize}
 }
 
+// headedRows is rowsSpan with the row before, if there is one, which has the lane's head.
+func (p *laneSpan) headedRows(from, to uint64) chapter.Span {
+	return p.rowsSpan(max(from, p.Start.End+1)-1, to)
+}
+
 // rows returns the rows between two offsets, unchecked, and the lane's head before them.
-func (p *laneSpan) rows(from, to uint64) (before lane.Head, rows chapter.Rows, err error) {
+func (p *laneSpan) rows(from, to uint64) (lane.Head, chapter.Rows, error) {
+	return p.rowsBy(p.filed.read, from, to)
+}
+
+// rowsBy is rows for a caller that has its own way to read the chapter's body.
+func (p *laneSpan) rowsBy(read func(chapter.Span) ([]byte, error), from, to uint64) (before lane.Head, rows chapter.Rows, err error) {
 	first := max(from, p.Start.End+1) - 1
 	if p.filed == nil {
 		rows = p.draft.AppendRows(make([]byte, 0, (to-first)*chapter.RowSize), int(first-p.Start.End), int(to-first))
-	} else if rows, err = p.filed.read(p.rowsSpan(first, to)); err != nil {
+	} else if rows, err = read(p.headedRows(from, to)); err != nil {
 		return lane.Head{}, nil, err
 	}
 	if first == from {
@@ -125,7 +135,7 @@ func (p *laneSpan) checkRows(from, to uint64) error {
 	if p.filed == nil {
 		return nil
 	}
-	_, err := p.filed.readChecked(p.rowsSpan(max(from, p.Start.End+1)-1, to))
+	_, err := p.filed.readChecked(p.headedRows(from, to))
 	return err
 }
 

@@ -27,7 +27,7 @@ type placeFiles struct {
 	// alone is set if the chapters are in another folder. The files then have each bundle's size and
 	// the chapter's hash. Otherwise a marker tells a listing which chapters are not all here.
 	alone   bool
-	cache   *cache[*placed]
+	cache   *cache[key, *placed]
 	damaged func(key)
 
 	mu         sync.Mutex // never held during a disk call
@@ -72,7 +72,7 @@ type loss struct {
 
 func newPlaceFiles(folder disk.FS, names []string, alone bool, damaged func(key)) *placeFiles {
 	s := &placeFiles{fs: folder, alone: alone, damaged: damaged, lost: map[loss]bool{}}
-	s.cache = newCache[*placed](placesCacheBytes)
+	s.cache = newCache[key, *placed](placesCacheBytes)
 	s.sound, s.incomplete = keysNamed(names, kindPlaces), keysNamed(names, kindIncomplete)
 	s.known = slices.Concat(s.sound, s.incomplete)
 	slices.SortFunc(s.known, func(a, b key) int { return cmp.Compare(a.height, b.height) })

@@ -35,6 +35,7 @@ type Store struct {
 	ahead      ahead
 	census     census
 	fresh      fresh
+	shared     sharedBundles
 
 	unwritten *Label // until there is room for it
 

@@ -110,7 +110,13 @@ func (s *Store) fill(count int, part func(int) (*payloads.Part, *[]byte)) (err e
 			if *into, err = s.ReadBundle(p.Name); err != nil && !IsAbsent(err) {
 				return err
 			}
-		} else if at := f.find(&p.Name); at.Exists() && uint64(p.At)+uint64(p.Length) <= uint64(at.Size) {
+		} else if at := f.find(&p.Name); !at.Exists() || uint64(p.At)+uint64(p.Length) > uint64(at.Size) {
+			continue
+		} else if p.Shared {
+			if *into, err = s.shared.read(s, p); err != nil && !IsAbsent(err) {
+				return err
+			}
+		} else {
 			of, size = append(slices.Grow(of, count-i), placedPart{at.Place, i}), size+int(p.Length)
 		}
 	}

@@ -56,6 +56,9 @@ func (s *Dir) missingBlocks() (blocks uint64) {
 	return blocks
 }
 
+// Unclaimed returns the free bytes that are in no reserve, as of the last Tend. It does not block.
+func (s *Store) Unclaimed() int64 { return max(s.reserve.lastSeen().forNew(), 0) }
+
 // IsLow is Usage().Low, at less cost.
 func (s *Store) IsLow() bool { return s.roomForNew() < 0 }
 

@@ -89,6 +89,8 @@ func (p *Part) RemainsOf() (Name, bool) {
 type Part struct {
 	Name
 	At, Length uint32
+	// Shared says that so much of the bundle is wanted about now, by this reader and others, that it is best read whole.
+	Shared bool
 }
 
 // Row is a chapter's entry for one event.
@@ -98,6 +100,33 @@ type Row struct {
 	Chain  proof.Hash
 	Local  lane.Event  // the bytes, unchecked, if the voter's folder has them
 	Digest *proof.Hash // of Local, if this process has hashed it already
+}
+
+// Stretch is the rows of consecutive events of one lane.
+type Stretch struct {
+	Lane   lane.ID
+	Before lane.Head
+	Rows   []Row
+}
+
+// Range returns its offsets.
+func (s *Stretch) Range() lane.Range {
+	return lane.Range{From: s.Before.End, To: s.Before.End + uint64(len(s.Rows))}
+}
+
+// Join moves the rows of some stretches into one list, which they then share.
+func Join(stretches []Stretch) []Row {
+	count := 0
+	for i := range stretches {
+		count += len(stretches[i].Rows)
+	}
+	all := make([]Row, 0, count)
+	for i := range stretches {
+		first := len(all)
+		all = append(all, stretches[i].Rows...)
+		stretches[i].Rows = all[first:len(all):len(all)]
+	}
+	return all
 }
 
 // Reader fetches bytes from a member's stores.
@@ -193,6 +222,17 @@ func Fill(l loop.Loop, stores Reader, rows []Row, done func()) {
 		}
 		done()
 	})
+}
+
+// Fetch is Fill and then Check, with one call to the stores. done gets a run for each stretch.
+func Fetch(l loop.Loop, stores Reader, stretches []Stretch, done func([]lane.Run)) {
+	runs := make([]lane.Run, len(stretches))
+	check := func() {
+		for i, s := range stretches {
+			runs[i] = Check(s.Lane, s.Before, s.Rows)
+		}
+	}
+	Fill(l, stores, Join(stretches), func() { l.Go(check, func() { done(runs) }) })
 }
 
 func (r *Row) digest() proof.Hash {

@@ -40,8 +40,8 @@ type Spec struct {
 	// member N modulo the number of members.
 	Relays      []Server
 	RelayOwners []int
-	// CacheBytes is each broker's and store's; zero means the default.
-	CacheBytes config.Size
+	// These are each broker's and store's; zero means the default.
+	CacheBytes, SpoolBytes config.Size
 	// Metrics leaves each server's metrics on, so that they can be scraped (gain not measured). It is off,
 	// since each needs one more free port. Turn it on where ports are fixed, as in dev. See "Metrics" in
 	// journal/decisions/monitoring.md.
@@ -153,7 +153,7 @@ func (d Dir) layMember(m int, broker Server, spec Spec) (*member.Folder, error) 
 		return nil, err
 	}
 	for k, store := range stores {
-		settings := config.BrokerFile{Listen: store.Listen, CacheBytes: spec.CacheBytes, Metrics: spec.metrics()}
+		settings := config.BrokerFile{Listen: store.Listen, CacheBytes: spec.CacheBytes, SpoolBytes: spec.SpoolBytes, Metrics: spec.metrics()}
 		if err := f.CreateStore(k, config.StoreFile{BrokerFile: settings, Advertise: store.Address}); err != nil {
 			return nil, err
 		}
@@ -162,7 +162,7 @@ func (d Dir) layMember(m int, broker Server, spec Spec) (*member.Folder, error) 
 	if err := config.Read(d.Broker(m), &file); err != nil {
 		return nil, err
 	}
-	file.Listen, file.CacheBytes, file.Metrics = broker.Listen, spec.CacheBytes, spec.metrics()
+	file.Listen, file.CacheBytes, file.SpoolBytes, file.Metrics = broker.Listen, spec.CacheBytes, spec.SpoolBytes, spec.metrics()
 	_, err = f.Issue(identity.Peer{Name: clientName, Roles: identity.Clients}, member.DefaultValidity, f.Identity(clientName))
 	return f, cmp.Or(err, config.Replace(d.Broker(m), config.Encode(file), config.Public))
 }

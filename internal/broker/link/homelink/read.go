@@ -22,6 +22,7 @@ var ErrUnread = errors.New("no store has the event whole")
 type Read struct {
 	Lane     lane.ID
 	From     uint64
+	To       uint64 // if set, the events from there on are in a spool
 	MaxBytes int
 	Done     func(lane.Run, error)
 	Doubted  bool // this is the second try
@@ -53,41 +54,37 @@ func Together(reads []*Read) int {
 
 // Fetch ends some located reads, or passes them to again.
 func Fetch(l loop.Loop, stores payloads.Reader, reads []*Read, again func(loop.Loop, ...*Read)) {
-	var rows []payloads.Row
 	first, bytes := 0, 0
 	for i, r := range reads {
-		rows = append(rows, r.Rows...)
+		if r.To > r.From {
+			r.Rows = r.Rows[:min(uint64(len(r.Rows)), r.To-r.From)]
+		}
 		for j := range r.Rows {
 			bytes += int(r.Rows[j].Length)
 		}
 		if bytes >= sharedBytes || i == len(reads)-1 {
-			fetchTogether(l, stores, reads[first:i+1], rows, again)
-			first, bytes, rows = i+1, 0, nil
+			fetchTogether(l, stores, reads[first:i+1], again)
+			first, bytes = i+1, 0
 		}
 	}
 }
 
-// fetchTogether takes the rows of all the reads, in order.
-func fetchTogether(l loop.Loop, stores payloads.Reader, reads []*Read, rows []payloads.Row, again func(loop.Loop, ...*Read)) {
-	runs := make([]lane.Run, len(reads))
-	check := func() {
-		for i, r := range reads {
-			runs[i], rows = payloads.Check(r.Lane, r.Before, rows[:len(r.Rows)]), rows[len(r.Rows):]
-		}
+func fetchTogether(l loop.Loop, stores payloads.Reader, reads []*Read, again func(loop.Loop, ...*Read)) {
+	stretches := make([]payloads.Stretch, len(reads))
+	for i, r := range reads {
+		stretches[i] = payloads.Stretch{Lane: r.Lane, Before: r.Before, Rows: r.Rows}
 	}
-	payloads.Fill(l, stores, rows, func() {
-		l.Go(check, func() {
-			for i, r := range reads {
-				switch run := runs[i]; {
-				case len(run.Entries) > 0 || len(r.Rows) == 0:
-					r.Done(run, r.Err)
-				case r.Doubted:
-					r.Done(lane.Run{}, ErrUnread)
-				default:
-					r.Doubted = true
-					again(l, r)
-				}
+	payloads.Fetch(l, stores, stretches, func(runs []lane.Run) {
+		for i, r := range reads {
+			switch run := runs[i]; {
+			case len(run.Entries) > 0 || len(r.Rows) == 0:
+				r.Done(run, r.Err)
+			case r.Doubted:
+				r.Done(lane.Run{}, ErrUnread)
+			default:
+				r.Doubted = true
+				again(l, r)
 			}
-		})
+		}
 	})
 }

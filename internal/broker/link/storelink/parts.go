@@ -54,6 +54,9 @@ func ListParts(parts []payloads.Part, filings bool) *wire.PartList {
 		if !known {
 			ref = uint32(len(named))
 			named[p.Ref], list.Refs = ref, chapter.AppendRef(list.Refs, p.Ref)
+			if p.Shared {
+				list.Shared = append(append(list.Shared, make([]bool, int(ref)-len(list.Shared))...), true)
+			}
 			if filings {
 				b := le.AppendUint32(le.AppendUint32(list.Filings, p.Size), p.Index)
 				list.Filings = append(le.AppendUint64(le.AppendUint64(b, p.Chapter.After), p.Chapter.Height), p.Chapter.Hash[:]...)
@@ -78,6 +81,7 @@ func ParseParts(list *wire.PartList) ([]payloads.Part, error) {
 		}
 		p := &parts[i]
 		p.Ref, p.At, p.Length = refs[ref], list.At[i], list.Length[i]
+		p.Shared = int(ref) < len(list.Shared) && list.Shared[ref]
 		if len(filings) > 0 {
 			b := filings[int(ref)*filingSize:]
 			p.Size, p.Index = le.Uint32(b), le.Uint32(b[4:])

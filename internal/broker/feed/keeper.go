@@ -1,0 +1,149 @@
+package feed
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+	"github.com/tallyway/tallylog/internal/storage/spool"
+)
+
+// Keeper is the feed's spool and cache, as the rest of its member sees them. Its methods are safe from any loop.
+type Keeper struct{ f *Feed }
+
+// Keeper returns that.
+func (f *Feed) Keeper() Keeper { return Keeper{f} }
+
+// Survey implements spoollink.Keeper.
+func (k Keeper) Survey(s *spoollink.Survey, done func(spoollink.Holdings)) {
+	f := k.f
+	f.cfg.Loop.Post(func() {
+		if f.displaced() {
+			f.spool.Clear()
+		}
+		if f.displaced() || s.Stamp != f.stamp || f.block.Lanes == nil {
+			done(spoollink.Holdings{})
+			return
+		}
+		f.spool.Need(s.Needs)
+		held := spoollink.Holdings{Capacity: f.spool.Capacity(), Room: f.spool.Room(), Lanes: make([]spoollink.Holding, len(s.Late))}
+		for i, id := range s.Late {
+			held.Lanes[i] = k.holding(id)
+		}
+		done(held)
+	})
+}
+
+func (k Keeper) holding(id lane.ID) spoollink.Holding {
+	h := spoollink.Holding{Ranges: slices.Clone(k.f.spool.Held(id)), End: k.f.block.Lanes.End(id)}
+	if w := k.f.watchers.Get(id); w != nil {
+		for _, run := range w.runs {
+			h.Ranges = h.With(lane.Range{From: run.from, To: run.to})
+		}
+		for _, g := range w.coming {
+			h.Ranges = h.With(lane.Range{From: g.From, To: g.To})
+		}
+		for _, s := range w.owners {
+			if s.earns() && k.f.spool.Needs(id, s.next) {
+				h.Owners = append(h.Owners, spoollink.Owner{Next: s.next, Yields: s.consumer.yields})
+			}
+		}
+	}
+	return h
+}
+
+// Refill implements spoollink.Keeper.
+func (k Keeper) Refill(s *spoollink.Step, done func(kept bool)) {
+	f := k.f
+	f.cfg.Loop.Post(func() {
+		var lacking []payloads.Stretch
+		for _, one := range s.Stretches {
+			// An owner that could not wait may have read it already.
+			if f.spool.Needs(one.Lane, one.Range().To-1) && !f.spool.Held(one.Lane).Hole(one.Range()).Empty() {
+				lacking = append(lacking, one)
+			}
+		}
+		r := &refill{step: s, done: done}
+		f.refills = append(f.refills, r)
+		payloads.Fetch(f.cfg.Loop, f.cfg.Stores, lacking, func(runs []lane.Run) {
+			// In order, or an owner that waits for one step would find a hole when woken by the next.
+			for r.runs, r.fetched = runs, true; len(f.refills) > 0 && f.refills[0].fetched; {
+				var first *refill
+				first, f.refills = shift(f.refills)
+				k.finish(first)
+			}
+		})
+	})
+}
+
+type refill struct {
+	step    *spoollink.Step
+	done    func(kept bool)
+	runs    []lane.Run
+	fetched bool
+}
+
+func (k Keeper) finish(r *refill) {
+	f, failed := k.f, 0
+	if r.step.Stamp != f.stamp {
+		r.done(false)
+		return
+	}
+	for i := range r.runs {
+		if run := &r.runs[i]; len(run.Entries) > 0 && f.spool.Put(run) {
+			f.late.swept.add(run)
+		} else {
+			failed++
+		}
+	}
+	for i, one := range r.step.Stretches {
+		f.noteSwept(one.Lane, one.Range().To, r.step.More[i])
+	}
+	f.spool.Settled(func() { r.done(2*failed <= len(r.runs)) })
+}
+
+// Look is a spoollink.Lookup.
+func (k Keeper) Look(stamp spoollink.Stamp, asks []spool.Ask, done func([]spool.Piece)) {
+	f := k.f
+	f.cfg.Loop.Post(func() {
+		pieces, left := make([]spool.Piece, len(asks)), len(asks)
+		if left == 0 {
+			done(nil)
+		}
+		for i, ask := range asks {
+			k.look(stamp, ask, func(p spool.Piece) {
+				if pieces[i], left = p, left-1; left == 0 {
+					done(pieces)
+				}
+			})
+		}
+	})
+}
+
+// look runs on the loop, and so does done, later.
+func (k Keeper) look(stamp spoollink.Stamp, ask spool.Ask, done func(spool.Piece)) {
+	f := k.f
+	f.spool.Read(ask, func(p spool.Piece) {
+		if w := f.watchers.Get(ask.Lane); stamp != f.stamp {
+			p = spool.Nothing()
+		} else if w != nil && p.Next != ask.From {
+			p = w.piece(&ask, p.Next)
+		}
+		done(p)
+	})
+}
+
+// piece answers an ask from the cache, given the spool's next offset.
+func (s *shelf) piece(ask *spool.Ask, next uint64) spool.Piece {
+	p, runs := spool.Piece{Next: next}, s.from(ask.From)
+	if later := slices.IndexFunc(s.runs, func(r shelved) bool { return r.from > ask.From }); runs == nil && later >= 0 {
+		p.Next = min(next, s.runs[later].from)
+	}
+	for i, run := range runs {
+		if i > 0 && run.from != runs[i-1].to || !p.Extend(ask, run.Run) {
+			break
+		}
+	}
+	return p
+}

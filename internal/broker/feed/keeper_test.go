@@ -1,0 +1,116 @@
+package feed
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+	"github.com/tallyway/tallylog/internal/storage/spool"
+)
+
+var firstLane = lane.ID{Topic: identitytest.TopicID}
+
+// survey says that a group needs the first lane from an offset on.
+func (r *rig) survey(from uint64) (held spoollink.Holdings) {
+	s := &spoollink.Survey{Stamp: r.feed.stamp, Needs: lane.Table[uint64]{firstLane.Topic: {from}}, Late: []lane.ID{firstLane}}
+	r.feed.Keeper().Survey(s, func(h spoollink.Holdings) { held = h })
+	r.RunFor(ms)
+	return held
+}
+
+func (r *rig) step(from, to int, more bool) *spoollink.Step {
+	whole := lane.Run{Entries: r.truth[0]}
+	one := payloads.Stretch{Lane: firstLane, Before: whole.Head(from)}
+	for _, e := range whole.Entries[from:to] {
+		one.Rows = append(one.Rows, payloads.Row{Origin: e.Origin, Chain: e.Chain, Local: slices.Clone(e.Event)})
+	}
+	return &spoollink.Step{Stamp: r.feed.stamp, Stretches: []payloads.Stretch{one}, More: []bool{more}}
+}
+
+func (r *rig) refill(s *spoollink.Step) (kept bool) {
+	r.feed.Keeper().Refill(s, func(ok bool) { kept = ok })
+	r.RunFor(5 * ms)
+	return kept
+}
+
+// lateRig has ten events in the first lane that are in neither the cache nor the spool, and then a group that needs them.
+func lateRig(t *testing.T) *rig {
+	r := newRig(t, Config{})
+	r.append(100, slices.Repeat([]uint32{0}, 10)...)
+	r.RunFor(2 * cacheAge)
+	r.survey(0)
+	return r
+}
+
+func TestUncommittedEventsGoFromTheCacheToTheSpoolAndStayUntilTheyAreCommitted(t *testing.T) {
+	r := newRig(t, Config{})
+	r.append(100, 0, 0, 0, 0, 0, 1)
+	r.survey(2)
+	if r.RunFor(2 * cacheAge); !slices.Equal(r.survey(2).Lanes[0].Ranges, lane.Ranges{{From: 2, To: 5}}) {
+		t.Errorf("the feed has %v", r.survey(2).Lanes[0].Ranges)
+	}
+	p := r.worker()
+	if p.subscribe(plenty, 0); r.reads != 2 || p.lastPart().GetEnd() != 5 {
+		t.Errorf("%d events were read from their bundles, for a lane that was sent up to %d", r.reads, p.lastPart().GetEnd())
+	}
+	if held := r.survey(5); len(held.Lanes[0].Ranges) > 0 || held.Room != held.Capacity {
+		t.Errorf("with all committed, the feed has %+v", held)
+	}
+}
+
+func TestAStepWithFalseBytesOrOfAnotherHistoryIsNotKept(t *testing.T) {
+	r := lateRig(t)
+	damaged, foreign := r.step(0, 10, false), r.step(0, 10, false)
+	damaged.Stretches[0].Rows[0].Local[50] ^= 1
+	foreign.Term++
+	if r.refill(damaged) || r.refill(foreign) || len(r.survey(0).Lanes[0].Ranges) > 0 {
+		t.Errorf("the feed has %v", r.survey(0).Lanes[0].Ranges)
+	}
+	if !r.refill(r.step(0, 10, false)) || !slices.Equal(r.survey(0).Lanes[0].Ranges, lane.Ranges{{From: 0, To: 10}}) {
+		t.Errorf("after a true step, it has %v", r.survey(0).Lanes[0].Ranges)
+	}
+}
+
+func TestARecoveryEmptiesTheSpoolAndNoSiblingOfAnotherHistoryIsAnswered(t *testing.T) {
+	r := lateRig(t)
+	r.refill(r.step(0, 10, false))
+	r.append(100, 0)
+	found := func(stamp spoollink.Stamp) (bytes int) {
+		asks := []spool.Ask{{Lane: firstLane, Range: lane.Range{To: 10}}, {Lane: firstLane, Range: lane.Range{From: 10, To: 11}}}
+		asks[0].FirstBytes, asks[1].FirstBytes = math.MaxInt, math.MaxInt
+		r.feed.Keeper().Look(stamp, asks, func(pieces []spool.Piece) { bytes = pieces[0].Size() + pieces[1].Size() })
+		r.RunFor(ms)
+		return bytes
+	}
+	r.RunFor(ms)
+	before, after := r.feed.stamp, spoollink.Stamp{Era: r.feed.stamp.Era, Term: 7}
+	if want := 2 * (spool.Overhead + len(r.truth[0][0].Event)); found(before) != want || found(after) > 0 {
+		t.Errorf("a sibling got %d bytes of %d, and one that has heard of a recovery %d", found(before), want, found(after))
+	}
+	r.feed.Publish(Block{Height: r.feed.block.Height + 1, Lanes: r.feed.block.Lanes, Recoveries: control.Recoveries{{Term: after.Term}}})
+	if r.RunFor(ms); r.feed.stamp != after || found(before)+found(after) > 0 {
+		t.Errorf("after the recovery, they got %d bytes and %d", found(before), found(after))
+	}
+}
+
+func TestAnOwnerWaitsForWhatTheSweepHasPromisedButNotForEver(t *testing.T) {
+	r := lateRig(t)
+	p := r.worker()
+	p.subscribe(1, 0)
+	reads := r.reads
+	r.refill(r.step(0, 3, true))
+	p.subscribe(plenty, 0)
+	r.RunFor(time.Second)
+	if r.refill(r.step(3, 6, true)); r.reads > reads || p.lastPart().GetEnd() != 6 {
+		t.Errorf("the lane was sent up to %d, with %d reads of bundles", p.lastPart().GetEnd(), r.reads-reads)
+	}
+	if r.RunFor(sweepPatience + 2*statusPeriod); p.lastPart().GetEnd() != 10 {
+		t.Errorf("after the sweep had stopped, it was sent up to %d", p.lastPart().GetEnd())
+	}
+}

@@ -1,0 +1,159 @@
+package spoollink
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/broker/link/homelink"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+)
+
+// Keeper is a feed with a spool. Its methods do not block, and each calls done once, on any loop.
+type Keeper interface {
+	// Survey has it drop what no group needs.
+	Survey(s *Survey, done func(Holdings))
+	// Refill has it fetch some events, check them and spool them. It fails if it could not keep most of them.
+	Refill(s *Step, done func(kept bool))
+}
+
+// Survey is immutable.
+type Survey struct {
+	Stamp
+	// Needs has each lane's lowest offset that a group has yet to commit, for the topics that groups read.
+	Needs lane.Table[uint64]
+	Late  []lane.ID
+}
+
+// Holdings answers a Survey.
+type Holdings struct {
+	Lanes          []Holding // one for each late lane, or none
+	Capacity, Room int64
+}
+
+// Holding is what a keeper has of a lane, in its spool or its cache, or is gathering.
+type Holding struct {
+	lane.Ranges
+	Owners []Owner
+	End    uint64 // of the lane, as far as it knows
+}
+
+// Owner is a worker that is behind on a lane of its own at a keeper.
+type Owner struct {
+	Next   uint64
+	Yields bool // its group must give way to one that is on time
+}
+
+// Step is late events of consecutive bundles. Only the last row of each stretch need have its running hash.
+type Step struct {
+	Stamp
+	Stretches []payloads.Stretch
+	// More says for each stretch that the lane's next events will follow, so that its owner need not read them itself.
+	More []bool
+}
+
+// Order encodes the survey.
+func (s *Survey) Order() *wire.SweepOrder {
+	m := &wire.SweepSurvey{Late: lane.List(s.Late)}
+	for _, topic := range slices.Sorted(maps.Keys(s.Needs)) {
+		m.Needs = append(m.Needs, &wire.TopicNeeds{Topic: uint32(topic), From: s.Needs[topic]})
+	}
+	return &wire.SweepOrder{Stamp: s.message(), Survey: m}
+}
+
+// SurveyIn undoes Order.
+func SurveyIn(m *wire.SweepOrder) (*Survey, error) {
+	s := &Survey{Stamp: stampIn(m.Stamp), Needs: lane.Table[uint64]{}, Late: lane.Listed(m.Survey.GetLate())}
+	for _, needs := range m.Survey.GetNeeds() {
+		if len(needs.From) > identity.MaxLanes {
+			return nil, ErrMalformed
+		}
+		s.Needs[wire.TopicID(needs.Topic)] = needs.From
+	}
+	return s, nil
+}
+
+// Answer encodes the holdings.
+func (h *Holdings) Answer() *wire.SweepAnswer {
+	m := &wire.SpoolHoldings{Capacity: h.Capacity, Room: h.Room}
+	for _, held := range h.Lanes {
+		one := &wire.LaneHolding{End: held.End}
+		for _, o := range held.Owners {
+			one.Owners = append(one.Owners, &wire.LateOwner{Next: o.Next, Yields: o.Yields})
+		}
+		for _, r := range held.Ranges {
+			one.Bounds = append(one.Bounds, r.From, r.To)
+		}
+		m.Lanes = append(m.Lanes, one)
+	}
+	return &wire.SweepAnswer{Holdings: m}
+}
+
+// HoldingsIn undoes Answer.
+func HoldingsIn(m *wire.SweepAnswer) Holdings {
+	h := Holdings{Capacity: m.Holdings.GetCapacity(), Room: m.Holdings.GetRoom()}
+	for _, one := range m.Holdings.GetLanes() {
+		held := Holding{End: one.End}
+		for _, o := range one.Owners {
+			held.Owners = append(held.Owners, Owner{o.Next, o.Yields})
+		}
+		for b := one.Bounds; len(b) >= 2; b = b[2:] {
+			held.Ranges = held.With(lane.Range{From: b[0], To: b[1]})
+		}
+		h.Lanes = append(h.Lanes, held)
+	}
+	return h
+}
+
+// Order encodes the step, whose rows must all be of one chapter or extract.
+func (s *Step) Order() *wire.SweepOrder {
+	m, rows := &wire.SweepStep{}, &homelink.RowEncoder{}
+	named, last := map[uint32]uint32{}, payloads.Chapter{}
+	for n, stretch := range s.Stretches {
+		m.Runs = append(m.Runs, &wire.SweptRun{
+			Topic: uint32(stretch.Lane.Topic), Lane: stretch.Lane.Number, From: stretch.Before.End, Rows: uint32(len(stretch.Rows)),
+			Before: stretch.Before.Chain[:], After: stretch.Rows[len(stretch.Rows)-1].Chain[:], More: s.More[n],
+		})
+		for i := range stretch.Rows {
+			row := &stretch.Rows[i]
+			index, known := named[row.Index]
+			if !known {
+				index, last = rows.Name(homelink.EncodeName(row.Name, last)), row.Chapter
+				named[row.Index], m.Shared = index, append(m.Shared, row.Shared)
+				m.Time, m.Height = append(m.Time, row.Origin.Time), append(m.Height, row.Origin.Height)
+			}
+			rows.Add(index, &lane.Row{At: row.At, Size: row.Length, Member: row.Origin.Member, Producer: row.Origin.Producer}, row.Local)
+		}
+	}
+	m.Rows = rows.Finish()
+	return &wire.SweepOrder{Stamp: s.message(), Step: m}
+}
+
+// StepIn undoes Order.
+func StepIn(order *wire.SweepOrder) (*Step, error) {
+	m := order.Step
+	names, err := homelink.DecodeNames(m.GetRows())
+	if err != nil || len(m.GetTime()) != len(names) || len(m.GetHeight()) != len(names) || len(m.GetShared()) != len(names) {
+		return nil, ErrMalformed
+	}
+	rows := make([]payloads.Row, len(m.GetRows().GetAt()))
+	for i := range rows {
+		columns, bundle := m.Rows, m.Rows.Bundle[i]
+		rows[i].Part, rows[i].Local = payloads.Part{Name: names[bundle], At: columns.At[i], Length: columns.Length[i], Shared: m.Shared[bundle]}, homelink.LocalIn(columns, i)
+		rows[i].Origin = lane.Origin{Member: wire.MemberID(columns.Member[i]), Producer: wire.SessionID(columns.Producer[i]), Time: m.Time[bundle], Height: m.Height[bundle]}
+	}
+	s := &Step{Stamp: stampIn(order.Stamp)}
+	for _, run := range m.GetRuns() {
+		if run.Rows == 0 || int64(run.Rows) > int64(len(rows)) || len(run.Before) != proof.Size || len(run.After) != proof.Size {
+			return nil, ErrMalformed
+		}
+		rows[run.Rows-1].Chain = proof.Hash(run.After)
+		id, before := lane.ID{Topic: wire.TopicID(run.Topic), Number: run.Lane}, lane.Head{End: run.From, Chain: proof.Hash(run.Before)}
+		s.Stretches, rows = append(s.Stretches, payloads.Stretch{Lane: id, Before: before, Rows: rows[:run.Rows]}), rows[run.Rows:]
+		s.More = append(s.More, run.More)
+	}
+	return s, nil
+}

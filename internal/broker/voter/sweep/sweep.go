@@ -1,0 +1,274 @@
+// Package sweep fills a member's spools. It finds the events that are late, that a group has yet to commit
+// and that no spool has, and has them read in the order of their bundles and dealt out by lane.
+//
+// It is the same after a restart, a jump or a spool's loss as for a group that has stopped, since it
+// remembers nothing but what the spools last said. While groups keep up, no event is late and it moves none.
+// It waits for no consumer, and none waits for it.
+package sweep
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/link/pass"
+	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/fair"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+)
+
+const (
+	// An event is late once so many surveys have followed the first that it came before. Workers commit more often than that.
+	lateAfter = 2
+	// A step has about stepBytes for each keeper, and none has over windowBytes under way.
+	stepBytes, windowBytes = 1 << 20, 8 << 20
+	// What is not urgent goes at one part in loadParts of the load or more, and at leastRate bytes a second, in steps for about pacedStep.
+	loadParts, leastRate, pacedStep = 8, 256 << 10, 20 * time.Millisecond
+	// What was sent counts as held for between one and two of these, by when a survey shows whether it is.
+	// So events that cannot be read hold up no others.
+	retryAfter = 4 * time.Second
+	// meanOver is about how many stretches the mean size of a topic's events goes by.
+	meanOver = 16
+)
+
+// Config is what a Sweep needs.
+type Config struct {
+	Loop    loop.Loop
+	Network transport.Network
+	Trust   *identity.Trust
+	Self    wire.MemberID
+	History *datadir.History
+	// Own is the voter's feed. Homes are keepers too, while they are connected.
+	Own spoollink.Keeper
+	// Delay is how long new events take, or 0 if none are coming.
+	Delay func() time.Duration
+}
+
+// Sweep is one voter's. Its exported methods are safe from any loop.
+type Sweep struct {
+	cfg     Config
+	serving bool
+	keepers []*keeper
+	stamp   spoollink.Stamp
+	views   []*state.LaneView // of the latest surveys, oldest first
+	figures *state.Figures    // the latest
+	surveys uint64
+	known   *survey // the latest that all have answered
+
+	sent, sentBefore lane.Table[lane.Ranges]
+	sentSince        time.Time
+	eventBytes       map[wire.TopicID]float64 // the mean in a spool, for each topic that has been swept
+
+	passage *passage
+	turn    uint64
+	pace    fair.Pace
+	paced   *loop.Alarm // is set until a passage that is not urgent may go on
+	busy    bool        // with the disk
+	resting bool        // until the next survey
+}
+
+type keeper struct {
+	spoollink.Keeper
+	flying int
+}
+
+// New answers homes. It does nothing until StartServing.
+func New(cfg Config) *Sweep {
+	s := &Sweep{cfg: cfg, keepers: []*keeper{{Keeper: cfg.Own}}, eventBytes: map[wire.TopicID]float64{}}
+	s.pace, s.paced = fair.Pace{Delay: cfg.Delay, Least: leastRate}, loop.NewAlarm(cfg.Loop, s.advance)
+	s.forgetSent()
+	cfg.Network.Serve(cfg.Loop, spoollink.Channel, pass.Siblings(cfg.Trust, cfg.Self, s.accept))
+	return s
+}
+
+// StartServing says that the voter has recovered.
+func (s *Sweep) StartServing() { s.cfg.Loop.Post(func() { s.serving = true }) }
+
+// Executed takes the next executed block, once History has it.
+func (s *Sweep) Executed(e *state.Executed) {
+	if e.Figures == nil {
+		return
+	}
+	s.cfg.Loop.Post(func() {
+		if stamp := spoollink.StampOf(e.Cluster.Era(), e.Recoveries); stamp != s.stamp {
+			s.stamp, s.views, s.known, s.passage = stamp, nil, nil, nil
+			s.forgetSent()
+		}
+		if s.views = append(s.views, e.Lanes); len(s.views) > lateAfter+1 {
+			s.views = slices.Delete(s.views, 0, 1)
+		}
+		s.noteLoad(e.Figures)
+		if s.serving {
+			s.ask(newSurvey(s.stamp, e.Figures.Commits, e.Lanes, s.views[0]))
+		}
+	})
+}
+
+// noteLoad has the pace start from a part of the load, so that it takes as long to reach any.
+func (s *Sweep) noteLoad(now *state.Figures) {
+	if last := s.figures; last != nil && now.Time > last.Time && now.Bytes >= last.Bytes {
+		s.pace.Least = max(float64(now.Bytes-last.Bytes)/time.Duration(now.Time-last.Time).Seconds()/loadParts, leastRate)
+	}
+	s.figures = now
+}
+
+func (s *Sweep) forgetSent() {
+	s.sent, s.sentBefore, s.sentSince = lane.Table[lane.Ranges]{}, lane.Table[lane.Ranges]{}, s.cfg.Loop.Now()
+}
+
+// ask goes by a survey only once every keeper has answered, or it would fetch again what a slow one has.
+func (s *Sweep) ask(v *survey) {
+	s.surveys++
+	keepers, answers, left := slices.Clone(s.keepers), make([]spoollink.Holdings, len(s.keepers)), len(s.keepers)
+	v.number = s.surveys
+	for i, k := range keepers {
+		k.Survey(&v.Survey, func(h spoollink.Holdings) {
+			s.cfg.Loop.Post(func() {
+				if answers[i], left = h, left-1; left == 0 && v.Stamp == s.stamp && (s.known == nil || s.known.number < v.number) {
+					v.take(keepers, answers)
+					s.adopt(v)
+				}
+			})
+		})
+	}
+}
+
+func (s *Sweep) adopt(v *survey) {
+	if now := s.cfg.Loop.Now(); now.Sub(s.sentSince) >= retryAfter {
+		s.sent, s.sentBefore, s.sentSince = lane.Table[lane.Ranges]{}, s.sent, now
+	}
+	for _, id := range v.Late {
+		for _, r := range slices.Concat(s.sentBefore.Get(id), s.sent.Get(id)) {
+			v.hold(id, r)
+		}
+	}
+	if s.known, s.resting = v, false; s.passage != nil && s.passage.rank != urgent && len(v.wants[urgent]) > 0 {
+		s.passage = nil
+	}
+	s.advance()
+}
+
+func (s *Sweep) noteSent(id lane.ID, r lane.Range) {
+	s.sent.Set(id, s.sent.Get(id).With(r))
+	s.known.hold(id, r)
+}
+
+// advance has the disk find the next passage, or the next step of this one.
+func (s *Sweep) advance() {
+	v := s.known
+	switch {
+	case v == nil || len(v.keepers) == 0 || s.busy || s.resting:
+	case slices.ContainsFunc(v.keepers, func(k *keeper) bool { return k.flying >= windowBytes }):
+	case s.passage == nil:
+		s.plan(urgent)
+	case s.passage.rank == urgent || !s.paced.IsSet():
+		s.step(s.passage)
+	}
+}
+
+// plan opens a passage of the first rank from one on that has any, or else rests.
+func (s *Sweep) plan(r rank) {
+	v := s.known
+	var holes []hole
+	for ; len(holes) == 0; r++ {
+		if r == ranks {
+			s.resting = true
+			return
+		}
+		holes = v.holes(r, s.eventBytes)
+	}
+	r--
+	var p *passage
+	var unreadable []hole
+	lead, turn := v.lead(r), s.turn
+	s.turn++
+	s.onDisk(func() { p, unreadable = open(s.cfg.History, holes, lead, turn) }, func() {
+		if s.pass(unreadable); p != nil {
+			p.rank, p.budget, s.passage = r, min(v.capacity/leadParts, v.room), p
+		} else {
+			s.plan(r + 1)
+		}
+	})
+}
+
+func (s *Sweep) step(p *passage) {
+	bytes := min(int64(stepBytes*len(s.known.keepers)), p.budget)
+	if p.rank != urgent {
+		bytes = min(bytes, int64(min(s.pace.Rate(s.cfg.Loop.Now(), 0)*pacedStep.Seconds(), float64(bytes))))
+	}
+	var stretches []payloads.Stretch
+	var err error
+	s.onDisk(func() { stretches, err = p.Next(int(max(bytes, 1))) }, func() {
+		if err != nil || len(stretches) == 0 {
+			s.pass(p.ranges)
+			return
+		}
+		dealt := s.deal(stretches, p.rank)
+		if p.budget -= int64(dealt); p.budget <= 0 {
+			s.passage = nil
+		}
+		if p.rank != urgent {
+			if wait := time.Duration(float64(dealt) / s.pace.Rate(s.cfg.Loop.Now(), dealt) * float64(time.Second)); wait > 0 {
+				s.paced.Within(wait)
+			}
+		}
+	})
+}
+
+// onDisk drops the result if the history has changed meanwhile.
+func (s *Sweep) onDisk(work, done func()) {
+	stamp := s.stamp
+	s.busy = true
+	s.cfg.Loop.Go(work, func() {
+		if s.busy = false; stamp == s.stamp && s.known != nil {
+			done()
+		}
+		s.advance()
+	})
+}
+
+// pass ends the passage, and leaves whatever is still lacking of some ranges for a later try.
+func (s *Sweep) pass(ranges []hole) {
+	s.passage = nil
+	for _, h := range ranges {
+		s.noteSent(h.lane, h.Range)
+	}
+}
+
+// deal sends each keeper its part of a step, and returns the bytes that they will take.
+func (s *Sweep) deal(stretches []payloads.Stretch, r rank) (total int) {
+	v := s.known
+	if len(v.keepers) == 0 {
+		return 0
+	}
+	steps, bytes := make([]spoollink.Step, len(v.keepers)), make([]int, len(v.keepers))
+	for _, one := range stretches {
+		i, size := v.keeperOf(one.Lane), spooledSize(one.Rows)
+		steps[i].Stretches, bytes[i], total = append(steps[i].Stretches, one), bytes[i]+size, total+size
+		s.noteSent(one.Lane, one.Range())
+		next := v.holeFrom(one.Lane, one.Range().To)
+		steps[i].More = append(steps[i].More, r != idle && !next.Empty() && next.From == one.Range().To)
+		mean := s.eventBytes[one.Lane.Topic]
+		s.eventBytes[one.Lane.Topic] = mean + (float64(size)/float64(len(one.Rows))-mean)/meanOver
+	}
+	v.room -= int64(total)
+	for i, k := range v.keepers {
+		if bytes[i] == 0 {
+			continue
+		}
+		steps[i].Stamp, k.flying = v.Stamp, k.flying+bytes[i]
+		k.Refill(&steps[i], func(kept bool) {
+			s.cfg.Loop.Post(func() {
+				k.flying, s.resting = k.flying-bytes[i], s.resting || !kept
+				s.advance()
+			})
+		})
+	}
+	return total
+}

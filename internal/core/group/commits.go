@@ -1,0 +1,34 @@
+package group
+
+import (
+	"math"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Commits is where a group would go on in each lane of its topic.
+type Commits struct {
+	Topic wire.TopicID
+	// From has math.MaxUint64 for a lane that the group has finished. It leaves out events that only archives have.
+	From []uint64
+	// Idle is set while it has no worker.
+	Idle bool
+}
+
+// Commits returns those of every group that retention waits for.
+func (gs *Groups) Commits(env Env) (all []Commits) {
+	for _, g := range gs.groups {
+		topic := wire.TopicID(g.Topic)
+		if g.own() || env.Cluster.Topic(topic).GetDeleted() {
+			continue
+		}
+		from := make([]uint64, len(g.Lanes))
+		for number, l := range g.Lanes {
+			if from[number] = max(l.Committed, env.Lanes.Start(g.laneID(number))); finished(l) {
+				from[number] = math.MaxUint64
+			}
+		}
+		all = append(all, Commits{topic, from, len(g.Workers) == 0})
+	}
+	return all
+}

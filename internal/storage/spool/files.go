@@ -1,0 +1,198 @@
+package spool
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/host/disk"
+)
+
+const (
+	// fileName is a file's only for a moment. Opening a data folder removes one that a crash has left.
+	fileName = "spool" + disk.TempSuffix
+	// One write is under way at a time, and is short, so that the syncs of new bundles slip in between.
+	writeBytes = 1 << 20
+	// A file is freed only as a whole, so the disk's part has room for at least leastFiles.
+	maxFileBytes, leastFiles = 32 << 20, 16
+	// A file is stuck if its readers have left it alone for so long.
+	stuckAfter = 30 * time.Second
+	warnEvery  = time.Minute
+)
+
+// Folder is a data folder that counts the spool's files as free, since those give way to everything else.
+type Folder struct {
+	disk.FS
+	spooled atomic.Int64
+}
+
+// In returns a folder that a spool can share.
+func In(folder disk.FS) *Folder { return &Folder{FS: folder} }
+
+// Space implements disk.FS.
+func (f *Folder) Space() (free, total int64, err error) {
+	free, total, err = f.FS.Space()
+	return min(free+f.spooled.Load(), total), total, err
+}
+
+// file is chunks of one topic, end to end, with padding after each write.
+type file struct {
+	disk.File  // nil until its first write
+	chunks     []*chunk
+	size, live int64
+	used       time.Time // when a chunk was last added, read or dropped
+	writing    bool
+}
+
+// fitDisk leaves half of the disk's room, so the files are gone by the time that anything else lacks some.
+func (s *Spool) fitDisk() {
+	if s.cfg.Folder == nil {
+		return
+	}
+	s.diskLimit = min(diskPerMemory*s.cfg.Memory, s.cfg.Room()/2)
+	// A few lanes that stand still would keep every file. Fetching their events again packs them.
+	for _, t := range s.topics {
+		for _, f := range t.files {
+			if 2*s.diskBytes > s.diskLimit && 4*f.live < f.size && s.cfg.Loop.Now().Sub(f.used) > stuckAfter {
+				s.loseAll(f.chunks)
+			}
+		}
+		s.closeEmpty(t)
+	}
+	for s.diskBytes > s.diskLimit && len(s.topics) > 0 {
+		// The newest file lies furthest ahead of the owners.
+		t := slices.MaxFunc(s.topics, func(a, b *topic) int { return cmp.Compare(len(a.files), len(b.files)) })
+		if len(t.files) == 0 || t.files[len(t.files)-1].writing {
+			return // the end of the write comes back here
+		}
+		s.loseAll(t.files[len(t.files)-1].chunks)
+		s.closeEmpty(t)
+	}
+}
+
+func (s *Spool) loseAll(chunks []*chunk) {
+	for _, c := range chunks {
+		s.lose(c)
+	}
+}
+
+func (s *Spool) closeEmpty(t *topic) {
+	t.files = slices.DeleteFunc(t.files, func(f *file) bool {
+		if f.live > 0 || f.writing {
+			return false
+		}
+		s.diskBytes -= f.size
+		s.cfg.Loop.Go(func() {
+			if f.File != nil {
+				_ = errors.Join(disk.Shrink(f), f.Close()) // nothing of it is wanted
+			}
+			s.cfg.Folder.spooled.Add(-f.size)
+		}, func() {})
+		return true
+	})
+}
+
+// spill moves the oldest chunks of the largest topic out of memory, for as long as that is short and the disk has room.
+func (s *Spool) spill() {
+	for !s.writing && s.memory > s.mark(spillAt) {
+		t := slices.MaxFunc(s.topics, func(a, b *topic) int { return cmp.Compare(a.memory, b.memory) })
+		var batch []*chunk
+		var size int64
+		before := s.memory
+		for ; len(t.queue) > 0 && size < writeBytes && s.memory > s.mark(spillAt); t.queue = t.queue[1:] {
+			c := t.queue[0]
+			if c.data != nil && c.file != nil {
+				s.release(c)
+			}
+			if c.data == nil {
+				continue
+			}
+			if s.diskBytes+disk.RoundUp(size+int64(c.size)) > s.diskLimit {
+				break
+			}
+			c.sealed, batch, size = true, append(batch, c), size+int64(c.size)
+		}
+		if len(batch) > 0 {
+			s.write(t, batch, disk.RoundUp(size))
+		} else if s.memory == before {
+			return
+		}
+	}
+}
+
+func (s *Spool) write(t *topic, batch []*chunk, size int64) {
+	if n := len(t.files); n == 0 || t.files[n-1].size >= min(maxFileBytes, s.diskLimit/leastFiles) {
+		t.files = append(t.files, &file{})
+	}
+	if int64(len(s.buffer)) < size {
+		s.buffer = disk.Buffer(max(size, writeBytes+maxChunk))
+	}
+	f, buffer := t.files[len(t.files)-1], s.buffer[:size]
+	at, parts, sums := f.size, make([][]byte, len(batch)), make([]uint32, len(batch))
+	for i, c := range batch {
+		parts[i] = c.data
+	}
+	s.writing, f.writing, f.size, s.diskBytes = true, true, f.size+size, s.diskBytes+size
+	var err error
+	s.cfg.Loop.Go(func() {
+		rest := buffer
+		for i, part := range parts {
+			sums[i], rest = disk.Checksum(0, part), rest[copy(rest, part):]
+		}
+		clear(rest) // of what may be another topic's
+		s.cfg.Folder.spooled.Add(size)
+		err = f.writeAt(s.cfg.Folder.FS, buffer, at)
+	}, func() {
+		s.writing, f.writing, f.used = false, false, s.cfg.Loop.Now()
+		for i, c := range batch {
+			if c.shelf != nil && err == nil {
+				c.file, c.at, c.sum = f, at, sums[i]
+				f.chunks, f.live = append(f.chunks, c), f.live+int64(c.size)
+				s.release(c)
+			}
+			at += int64(c.size)
+		}
+		s.written(t, batch, err)
+	})
+}
+
+func (f *file) writeAt(folder disk.FS, b []byte, at int64) error {
+	if f.File == nil {
+		made, err := folder.Create(fileName, disk.Direct)
+		if err = errors.Join(err, disk.Discard(folder, fileName)); made != nil {
+			f.File = made
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := f.WriteAt(b, at)
+	return err
+}
+
+func (s *Spool) written(t *topic, batch []*chunk, err error) {
+	if err != nil {
+		s.loseAll(batch)
+		s.warn(err)
+	}
+	if s.closeEmpty(t); err != nil {
+		s.diskLimit = min(s.diskLimit, s.diskBytes) // until Need
+	} else if s.diskBytes > s.diskLimit {
+		s.fitDisk()
+	}
+	s.spill()
+	waiting := s.settling
+	s.settling = nil
+	for _, done := range waiting {
+		s.Settled(done)
+	}
+}
+
+func (s *Spool) warn(err error) {
+	if now := s.cfg.Loop.Now(); s.warned.IsZero() || now.Sub(s.warned) >= warnEvery {
+		s.warned = now
+		s.cfg.Log.Warn("a file of the spool has failed, so some late events will be read from their bundles again", "error", err)
+	}
+}

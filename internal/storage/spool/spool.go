@@ -1,0 +1,270 @@
+// Package spool keeps a backlog in the order of its lanes, until every group has committed it. Bundles lie
+// in the order of their arrival, from which a disk gives back a lane's events more slowly than they come.
+//
+// A spool is only a cache, so losing any of it costs time and nothing else. The caller must give it only
+// events that it has checked against their lanes' running hashes, and must clear it when the history changes.
+//
+// What does not fit in memory goes to files that have no name and are never synced. So none outlives
+// its process, or gets into a backup, and all that says what they hold is in memory.
+package spool
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+const (
+	// The files take at most so many times the memory. A group that has stopped for good must not fill a large disk.
+	diskPerMemory = 32
+	// A disk gives reads of maxChunk nearly as fast as longer ones.
+	minChunk, maxChunk = 4 << 10, 128 << 10
+
+	// These are sixteenths of the memory. Chunks go to disk from the first. Where that is too slow, Offer gives way before Put.
+	spillAt, offersEndAt, putsWaitAt = 12, 13, 14
+)
+
+// Config is what a Spool needs.
+type Config struct {
+	Loop   loop.Loop
+	Memory int64
+	// Folder, if set, takes what does not fit in memory.
+	Folder *Folder
+	// Room returns the bytes of the disk that nothing else has a claim on, with those of the spool's files. It must not block.
+	Room func() int64
+	Log  *slog.Logger
+}
+
+// Spool belongs to its loop.
+type Spool struct {
+	cfg    Config
+	topics []*topic // that some group reads, in order
+	memory int64
+
+	diskBytes, diskLimit int64
+	buffer               []byte // for the write that is under way
+	writing              bool
+	warned               time.Time
+	settling             []func()
+	reads                []func() // that wait for the disk
+	reading              int
+}
+
+// topic has files of its own, so that none of its events stays on disk for another's sake.
+type topic struct {
+	id     wire.TopicID
+	lanes  []*shelf
+	queue  []*chunk // that came into memory, oldest first; some may have left it
+	memory int64
+	files  []*file // oldest first
+}
+
+// shelf is what the spool has of one lane.
+type shelf struct {
+	*topic
+	needed uint64   // the lowest offset that a group has yet to commit
+	chunks []*chunk // in order, perhaps with holes between them
+	held   lane.Ranges
+}
+
+// chunk is consecutive records of one lane. More may be added until it is sealed.
+type chunk struct {
+	lane.Range
+	shelf  *shelf // nil once it is dropped
+	before proof.Hash
+	size   int
+	data   []byte // nil unless it is in memory
+	sealed bool
+
+	file *file // nil until it is on disk
+	at   int64
+	sum  uint32
+}
+
+// New returns a spool that takes nothing until Need.
+func New(cfg Config) *Spool { return &Spool{cfg: cfg} }
+
+func (s *Spool) find(id wire.TopicID) (int, bool) {
+	return slices.BinarySearchFunc(s.topics, id, func(t *topic, id wire.TopicID) int { return cmp.Compare(t.id, id) })
+}
+
+func (s *Spool) shelfOf(id lane.ID) *shelf {
+	if i, found := s.find(id.Topic); found && int64(id.Number) < int64(len(s.topics[i].lanes)) {
+		return s.topics[i].lanes[id.Number]
+	}
+	return nil
+}
+
+// Need takes each lane's lowest offset that a group has yet to commit, and drops all else. Call it
+// about once a second, since it also fits the files to the disk.
+func (s *Spool) Need(needs lane.Table[uint64]) {
+	for id := range needs {
+		if i, found := s.find(id); !found {
+			s.topics = slices.Insert(s.topics, i, &topic{id: id})
+		}
+	}
+	s.topics = slices.DeleteFunc(s.topics, func(t *topic) bool {
+		s.needOf(t, needs[t.id])
+		return len(t.lanes) == 0
+	})
+	s.fitDisk()
+	s.spill()
+}
+
+func (s *Spool) needOf(t *topic, from []uint64) {
+	for len(t.lanes) < len(from) {
+		t.lanes = append(t.lanes, &shelf{topic: t})
+	}
+	for number, sh := range t.lanes {
+		done := len(sh.chunks)
+		if number < len(from) {
+			sh.needed, done = from[number], sh.past(from[number])
+		}
+		for _, c := range sh.chunks[:done] {
+			s.drop(c)
+		}
+		sh.chunks = slices.Delete(sh.chunks, 0, done)
+	}
+	t.lanes = t.lanes[:len(from)]
+	t.queue = slices.DeleteFunc(t.queue, func(c *chunk) bool { return c.data == nil })
+	s.closeEmpty(t)
+}
+
+// Clear drops everything, and ends the reads that are under way with nothing. The spool takes no more until Need.
+func (s *Spool) Clear() { s.Need(nil) }
+
+// Needs reports whether a group has yet to commit an event, as far as the spool knows.
+func (s *Spool) Needs(id lane.ID, offset uint64) bool {
+	sh := s.shelfOf(id)
+	return sh != nil && offset >= sh.needed
+}
+
+// Held returns the offsets that it has of a lane. They are good until the next call of another method.
+func (s *Spool) Held(id lane.ID) lane.Ranges {
+	if sh := s.shelfOf(id); sh != nil {
+		return sh.held
+	}
+	return nil
+}
+
+func (s *Spool) mark(sixteenths int64) int64 { return s.cfg.Memory / 16 * sixteenths }
+
+// Bytes returns what it takes of the memory and of the disk.
+func (s *Spool) Bytes() (memory, disk int64) { return s.memory, s.diskBytes }
+
+// Capacity returns the bytes that it may have in all.
+func (s *Spool) Capacity() int64 { return s.mark(spillAt) + s.diskLimit }
+
+// Room returns what is left of that.
+func (s *Spool) Room() int64 { return max(s.Capacity()-s.memory-s.diskBytes, 0) }
+
+// HasSpare reports whether Offer has room. It has half of the capacity, since new events lie furthest
+// ahead of an owner that is behind, and would otherwise leave none for those that it needs next.
+func (s *Spool) HasSpare() bool { return 2*s.Room() > s.Capacity() }
+
+// Offer copies the needed events of a run that the caller has at hand, if there is room to spare.
+func (s *Spool) Offer(run *lane.Run) {
+	if s.HasSpare() && s.memory < s.mark(offersEndAt) {
+		s.Put(run)
+	}
+}
+
+// Put copies the needed events of a run, and reports whether there was room. Whoever puts many must wait for Settled.
+func (s *Spool) Put(run *lane.Run) bool {
+	sh, rest := s.shelfOf(run.Lane), run.Range()
+	if sh == nil || rest.To <= sh.needed {
+		return true
+	} else if s.Room() == 0 {
+		return false
+	}
+	for rest.From = max(rest.From, sh.needed); !rest.Empty(); {
+		hole := sh.held.Hole(rest)
+		s.fill(sh, run, hole)
+		rest.From = hole.To
+	}
+	s.spill()
+	return true
+}
+
+// Settled calls done, perhaps at once, when the disk is not too far behind.
+func (s *Spool) Settled(done func()) {
+	if s.writing && s.memory >= s.mark(putsWaitAt) {
+		s.settling = append(s.settling, done)
+	} else {
+		done()
+	}
+}
+
+// past returns the index of the first chunk that ends after an offset.
+func (sh *shelf) past(offset uint64) int {
+	return sort.Search(len(sh.chunks), func(i int) bool { return sh.chunks[i].To > offset })
+}
+
+func (s *Spool) fill(sh *shelf, run *lane.Run, hole lane.Range) {
+	at := sh.past(hole.From)
+	var c *chunk
+	if at > 0 && sh.chunks[at-1].To == hole.From {
+		c = sh.chunks[at-1]
+	}
+	first := int(hole.From - run.Before.End)
+	entries, left := run.Entries[first:][:hole.To-hole.From], 0
+	for i := range entries {
+		left += Overhead + len(entries[i].Event)
+	}
+	for i := range entries {
+		size := Overhead + len(entries[i].Event)
+		if c == nil || c.sealed || c.size+size > cap(c.data) {
+			// Chunks double, so that a quiet lane wastes little and a busy one is read in few steps.
+			room := max(left, minChunk)
+			if c != nil {
+				room = max(room, 2*c.size)
+			}
+			head := run.Head(first + i)
+			c = &chunk{Range: lane.Range{From: head.End, To: head.End}, shelf: sh, before: head.Chain}
+			s.hold(c, slices.Grow([]byte(nil), max(min(room, maxChunk), size)))
+			sh.chunks = slices.Insert(sh.chunks, at, c)
+			at++
+		}
+		c.data, c.To, c.size, left = appendRecord(c.data, &entries[i]), c.To+1, c.size+size, left-size
+	}
+	sh.held = sh.held.With(hole)
+}
+
+// hold has a chunk in memory.
+func (s *Spool) hold(c *chunk, data []byte) {
+	t := c.shelf.topic
+	c.data, t.queue = data, append(t.queue, c)
+	s.memory, t.memory = s.memory+int64(cap(data)), t.memory+int64(cap(data))
+}
+
+// release undoes hold. The bytes are left to the collector, since a frame may yet be sent from them.
+func (s *Spool) release(c *chunk) {
+	bytes := int64(cap(c.data))
+	c.data, c.sealed = nil, true
+	s.memory, c.shelf.memory = s.memory-bytes, c.shelf.memory-bytes
+}
+
+// drop forgets a chunk, which the caller must take off its shelf.
+func (s *Spool) drop(c *chunk) {
+	s.release(c)
+	if c.file != nil {
+		c.file.live, c.file.used = c.file.live-int64(c.size), s.cfg.Loop.Now()
+	}
+	c.shelf.held, c.shelf = c.shelf.held.Without(c.Range), nil
+}
+
+// lose drops a chunk that is still needed.
+func (s *Spool) lose(c *chunk) {
+	if sh := c.shelf; sh != nil {
+		i := sh.past(c.From)
+		s.drop(c)
+		sh.chunks = slices.Delete(sh.chunks, i, i+1)
+	}
+}
