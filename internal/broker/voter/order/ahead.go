@@ -3,6 +3,7 @@ package order
 import (
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/broker/voter/order/pace"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/proof"
@@ -11,8 +12,6 @@ import (
 const (
 	// ringHeights is more than the heights that are in flight or were just decided.
 	ringHeights = 2 * agree.MaxInFlight
-	// blocksPerTrip bounds the pace across sites, so that the heights in flight are evenly spaced and seldom run out.
-	blocksPerTrip = 4
 	// A height takes under two round trips. Past queuedAfter, more blocks would only lengthen a queue, which followers hold against the leader.
 	queuedAfter = 4
 )
@@ -74,11 +73,11 @@ func (o *Order) overlap() bool {
 	if o.core.Leader() != o.self {
 		return o.followAhead()
 	}
-	if o.pace.ahead == 0 || o.core.Complained() {
+	if o.pace.Ahead == 0 || o.core.Complained() {
 		return false
 	}
 	below := o.core.InFlight()
-	if below == nil || below[0].AnyTerm || !o.reached(o.pace.ahead) || len(below) > 1 && o.areQueued(below) {
+	if below == nil || below[0].AnyTerm || !o.reached(o.pace.Ahead) || len(below) > 1 && o.areQueued(below) {
 		return false
 	}
 	state := o.after(below)
@@ -91,8 +90,8 @@ func (o *Order) areQueued(blocks []*agree.Block) bool {
 	for _, b := range blocks {
 		bytes += len(b.Bytes)
 	}
-	age := o.cfg.Loop.Now().Sub(o.proposalAt(o.height()).at)
-	return age > queuedAfter*o.distance()-o.carrying(bytes) || !o.reached(o.quorumDelay((*delays).typical)/4/blocksPerTrip)
+	d, age := o.delays(), o.cfg.Loop.Now().Sub(o.proposalAt(o.height()).at)
+	return age > queuedAfter*d.Distance()-d.Carrying(bytes) || !o.reached(d.Typical()/4/pace.BlocksPerTrip)
 }
 
 // followAhead judges at most one proposal a height, which stays among the early messages.
@@ -104,7 +103,7 @@ func (o *Order) followAhead() bool {
 	below := o.core.InFlight()
 	next := o.height() + uint64(len(below))
 	i := slices.IndexFunc(early, func(m opened) bool { return m.message.Block != nil && m.message.Claim().Height == next })
-	if below == nil || below[0].AnyTerm || i < 0 || o.tip.tried == next || early[i].cluster != o.state.Cluster() || !o.reached(o.pace.vote) {
+	if below == nil || below[0].AnyTerm || i < 0 || o.tip.tried == next || early[i].cluster != o.state.Cluster() || !o.reached(o.pace.Vote) {
 		return false
 	}
 	o.tip.tried = next

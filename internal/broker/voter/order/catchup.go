@@ -82,7 +82,7 @@ func (o *Order) noteHeight(p *peer, height uint64) {
 	}
 	c.planned = true
 	stuck := o.height()
-	o.cfg.Loop.After(fetchGrace+o.quorumDelay((*delays).typical)/4, func() {
+	o.cfg.Loop.After(fetchGrace+o.delays().Typical()/4, func() {
 		c.planned = false
 		if o.height() == stuck {
 			o.fetch()
@@ -119,7 +119,7 @@ func (o *Order) fetch() {
 		}
 		p.link.asked.Store(true)
 		p.link.askedFor = o.firstWanted()
-		c.nextAsk = now + tickPeriod + o.quorumDelay((*delays).typical)
+		c.nextAsk = now + tickPeriod + o.delays().Typical()
 		o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Fetch{Fetch: &wire.OrderFetch{Height: p.link.askedFor}}})
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/voter/order/pace"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -12,8 +13,6 @@ import (
 // Across sites, the leader proposes a bundle as soon as it has synced it. One that is then slow to reach a quorum holds
 // up every block, so each member has an allowance of such time. This affects only speed. See journal/decisions/eager-bundles.md.
 const (
-	// farApart is a quorum's round trip from which that gains more than late bundles cost.
-	farApart = 8 * time.Millisecond
 	// A member may hold blocks up for holdUpBurst, and then for one part in restPerHoldUp of the time.
 	holdUpBurst, restPerHoldUp = 100 * time.Millisecond, 100
 	// A step in the load can have every member hold blocks up for long, once. So a rest is bounded, by four times as much each time.
@@ -50,14 +49,14 @@ func (o *Order) needsReports(member wire.MemberID) bool {
 
 // eagerHoldings returns what the leader may propose with no quorum's reports.
 func (o *Order) eagerHoldings() []*wire.Holding {
-	now := o.clock.now()
+	now, distance := o.clock.now(), o.delays().Distance()
 	// The block is dated by this broker's calendar, for which followers wait. So a quorum must lately have shown theirs to be near.
 	fit := quorum.Count(o.voters, func(p *peer) bool {
 		return p.id == o.self || o.isVoting(p) && !p.full && !p.cannotStore && now-p.reportedAt < beatPeriod+2*tickPeriod &&
-			time.Duration(o.time.behind[p.id]).Abs() < beatPeriod+o.distance()/2
+			time.Duration(o.time.behind[p.id]).Abs() < beatPeriod+distance/2
 	})
 	late := wire.Time(o.cfg.Loop.Wall())-o.state.Time() > clockMargin
-	if o.distance() <= farApart || late || fit < o.state.Cluster().Quorum() || now-o.succession.since < eagerAfter {
+	if distance <= pace.FarApart || late || fit < o.state.Cluster().Quorum() || o.succession.Age(now) < eagerAfter {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(o.reporter.holdings), func(h *wire.Holding) bool {
@@ -99,7 +98,7 @@ func (o *Order) chargeHoldUps() {
 	for block, short := range o.core.HeldUp() {
 		p, now := o.proposalAt(block.Height), o.clock.now()
 		if p.charged == 0 {
-			p.charged = now + o.distance()/2
+			p.charged = now + o.delays().Distance()/2
 		}
 		if now <= p.charged {
 			continue

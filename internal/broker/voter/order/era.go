@@ -283,7 +283,7 @@ func (o *Order) enterEra() {
 	o.tip, o.proposals, o.milestones = tip{}, [ringHeights]firstProposal{}, milestones{}
 	o.pool.DropProposals()
 	o.time.stopwatch.Store(&control.Stopwatch{})
-	o.watch.restart(o.clock.now())
+	o.watch.Restart(o.clock.now())
 	o.synced.Store(&synced{stage: identity.Stage{Serial: serial}})
 	o.showChanges()
 	if o.rejoin.past.era < serial {

@@ -22,13 +22,17 @@ func (o *Order) Early() (n int) {
 }
 
 // SkipPause has a leader propose the next block at once. Call it from the callback Decided.
-func (o *Order) SkipPause() { o.pace.propose = 0 }
+func (o *Order) SkipPause() { o.pace.Propose = 0 }
 
 // Dawdle has a leader leave that long between its last proposal and its next.
-func (o *Order) Dawdle(gap time.Duration) { o.pace.propose, o.pace.ahead = gap, 0 }
+func (o *Order) Dawdle(gap time.Duration) { o.pace.Propose, o.pace.Ahead = gap, 0 }
 
 // Endure has a broker go on leading though its machine is crowded, as one does that has resigned for that lately.
-func (o *Order) Endure() { o.succession.endurance = maxEndurance }
+func (o *Order) Endure() {
+	for range 5 { // which reaches the longest endurance
+		o.succession.Resigned(0)
+	}
+}
 
 // Trust returns the configuration by which the broker admits its peers.
 func (o *Order) Trust() *identity.Trust { return o.cfg.Trust }

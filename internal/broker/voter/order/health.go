@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/voter/order/pace"
+	"github.com/tallyway/tallylog/internal/broker/voter/order/timing"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -58,7 +60,7 @@ func (o *Order) Shortage() time.Duration {
 	return 0
 }
 
-// milestones are the heights that were being decided at the end of the last two spans of maxDelay.
+// milestones are the heights that were being decided at the end of the last two spans of timing.MaxDelay.
 type milestones struct {
 	older, newer uint64
 	at           time.Duration // when the newer was taken
@@ -71,15 +73,15 @@ func (o *Order) isLate(p *peer) bool {
 }
 
 func (o *Order) publishHealth() {
-	if m, now := o.milestones, o.clock.now(); now-m.at >= maxDelay {
+	if m, now := o.milestones, o.clock.now(); now-m.at >= timing.MaxDelay {
 		o.milestones = milestones{m.newer, o.height(), now}
 	}
-	h := &Health{SyncTime: o.log.syncTime(), Distance: o.liveDistance(), Shortage: o.conditions().shortage(), MustRejoin: o.rejoin.lost, Unenrolled: o.unenrolled()}
+	h := &Health{SyncTime: o.log.syncTime(), Distance: o.liveDistance(), Shortage: o.conditions().Shortage(), MustRejoin: o.rejoin.lost, Unenrolled: o.unenrolled()}
 	h.Sealed, h.Awaited, h.Era = o.sealed(), o.awaited(), o.era().Serial
 	for _, p := range o.voters {
 		if p.id != o.self && o.isLive(p) {
 			h.Links = append(h.Links, &wire.BrokerLink{
-				Broker: uint32(p.id), Voting: p.voting, RoundTrip: int64(p.link.delays.roundTrip), Late: p.voting && o.isLate(p),
+				Broker: uint32(p.id), Voting: p.voting, RoundTrip: int64(p.link.delays.RoundTrip()), Late: p.voting && o.isLate(p),
 			})
 		}
 	}
@@ -109,9 +111,9 @@ var (
 // showControls publishes what agreement's controllers ask for.
 func (o *Order) showControls(timeout time.Duration) {
 	m := o.cfg.Loop.Measures()
-	m.Show(blockPaceGauge, o.pace.propose.Seconds())
-	m.Show(latenessGauge, o.lateness.Mean.Seconds())
-	m.Show(tripGauge, o.conditions().lead.Seconds())
+	m.Show(blockPaceGauge, o.pace.Propose.Seconds())
+	m.Show(latenessGauge, o.lateness.Mean().Seconds())
+	m.Show(tripGauge, o.conditions().Lead.Seconds())
 	m.Show(syncGauge, o.log.syncTime().Seconds())
 	m.Show(timeoutGauge, timeout.Seconds())
 	for _, p := range o.voters {
@@ -128,23 +130,6 @@ func (o *Order) ProposedAt() time.Time {
 	return o.proposalAt(o.state.Height()).at
 }
 
-const (
-	// A timer is up to timerSlack late on a machine with time to spare. One long pause,
-	// as for a garbage collection, counts for no more than maxSample.
-	timerSlack, maxSample = 1500 * time.Microsecond, 5 * time.Millisecond
-	samplesAveraged       = 64
-)
-
-// lateness tells from the loop's ticks whether its machine is short of processors.
-// Queues cannot: a full link makes them too, and fewer blocks do not relieve that.
-type lateness struct {
-	measure.Average[time.Duration] // past timerSlack
-}
-
-func (l *lateness) add(late time.Duration) {
-	l.Add(min(max(late-timerSlack, 0), maxSample), samplesAveraged)
-}
-
 // medianLateness is moved neither by liars nor by a few starved machines.
 func (o *Order) medianLateness() time.Duration {
 	all := make([]time.Duration, len(o.peers))
@@ -156,9 +141,9 @@ func (o *Order) medianLateness() time.Duration {
 
 func (o *Order) latenessOf(p *peer) time.Duration {
 	if p.id == o.self {
-		return o.lateness.Mean
+		return o.lateness.Mean()
 	} else if p.link == nil {
 		return 0
 	}
-	return min(max(p.link.lateness, 0), maxSample)
+	return pace.Claimed(p.link.lateness)
 }

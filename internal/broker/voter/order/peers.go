@@ -3,6 +3,7 @@ package order
 import (
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/voter/order/timing"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -62,8 +63,7 @@ type peer struct {
 	voted, reported uint64 // the heights of its latest vote for a block, and of its latest report
 	excused         uint64 // the height at which it began to say that it votes
 
-	steadySince time.Duration // it has voted in time, and lost no term
-	termsLost   int
+	record timing.Record
 
 	freeFrom   uint64        // the first height whose block it has yet to send
 	exposeFrom uint64        // the first term in which it has not been caught lying
@@ -140,7 +140,7 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 	} else if p.link != nil {
 		p.link.conn.Close()
 	}
-	l := &link{order: o, peer: p, conn: c, delays: delays{answered: o.clock.now()}}
+	l := &link{order: o, peer: p, conn: c, delays: timing.NewLink(o.clock.now())}
 	p.link, p.dropped, p.heard, p.height = l, false, o.clock.now(), 0
 	p.meter.Add(c)
 
@@ -177,7 +177,7 @@ func (o *Order) send(to wire.Seat, frame *wire.OrderFrame) {
 }
 
 func (o *Order) closeSilent() {
-	limit := max(deadAfter, 3*o.measuredTimeout())
+	limit := max(deadAfter, 3*o.watch.MeasuredTimeout(o.delays()))
 	for _, p := range o.peers {
 		if p.link != nil && o.clock.now()-p.heard > limit {
 			p.link.conn.Close()

@@ -124,7 +124,7 @@ func (o *Order) mayTrustLog() bool {
 
 func (o *Order) hasStalled() bool {
 	// Terms that fail for want of this broker earn patience as fast as time passes, so that must not count.
-	return o.clock.now()-o.catchUp.moved >= stallTimeouts*o.measuredTimeout()
+	return o.clock.now()-o.catchUp.moved >= stallTimeouts*o.watch.MeasuredTimeout(o.delays())
 }
 
 // othersSuffice reports whether the brokers that vote could order this one's rejoin.

@@ -27,7 +27,8 @@ func (o *Order) seatPeers() {
 		} else if p := o.peers[id]; p.member != member {
 			p.hangUp()
 			o.pool.DropReport(id)
-			o.peers[id], o.time.behind[id], o.watch.patience.absences[id] = newPeer(o.cfg.Loop, id, member), 0, absence{}
+			o.watch.Reseat(id)
+			o.peers[id], o.time.behind[id] = newPeer(o.cfg.Loop, id, member), 0
 		}
 		if roster.MemberAt(id) != wire.NoMember {
 			o.voters = append(o.voters, o.peers[id])

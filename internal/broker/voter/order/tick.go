@@ -3,19 +3,36 @@ package order
 import (
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/voter/order/timing"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
 const (
-	// tickPeriod is that of all timeouts, while there is anything to wait for.
-	tickPeriod = 25 * time.Millisecond
+	tickPeriod = timing.TickPeriod
 	// beatPeriod is that of pings, and of reports when there is nothing new to report.
-	beatPeriod = 100 * time.Millisecond
+	beatPeriod = timing.BeatPeriod
 	// idleBeatPeriod is the longest between two beats. An idle broker beats sooner, once time alone calls for a block.
 	idleBeatPeriod = control.IdleStep + beatPeriod
 )
+
+// awakeClock counts only the time in which the loop has been running, so that a
+// broker that was paused blames nobody for it.
+type awakeClock struct {
+	loop    loop.Loop
+	ticked  time.Time
+	planned time.Duration // from then to the next tick
+	total   time.Duration
+}
+
+func (c *awakeClock) now() time.Duration {
+	return c.total + min(c.loop.Now().Sub(c.ticked), c.planned+tickPeriod)
+}
+
+func (c *awakeClock) tick(next time.Duration) {
+	c.total, c.ticked, c.planned = c.now(), c.loop.Now(), next
+}
 
 // ticker runs the loop's timeouts. It sleeps while the broker is idle.
 type ticker struct {
@@ -44,7 +61,7 @@ func (o *Order) wake() {
 
 func (o *Order) tick() {
 	if due := o.ticker.due; !due.IsZero() {
-		o.lateness.add(o.cfg.Loop.Now().Sub(due))
+		o.lateness.Add(o.cfg.Loop.Now().Sub(due))
 	}
 	o.wake()
 	o.clock.tick(tickPeriod)
@@ -72,14 +89,14 @@ func (o *Order) tick() {
 // idleFor returns how long it is until time alone calls for a block, or 0 if the broker waits for anything else.
 func (o *Order) idleFor() time.Duration {
 	if o.ticker.worked || !o.voting || o.canary.nonce != nil || o.canary.ordered > 0 || o.isBehind() || o.core.HasProposal() || o.core.Complained() ||
-		o.watch.due != nil || o.pool.Due(o.state) != nil {
+		o.watch.Due() != nil || o.pool.Due(o.state) != nil {
 		return 0
 	}
 	return control.IdleStep - time.Duration(o.Steady()-o.state.Steady())
 }
 
 func (o *Order) beat() {
-	now, timeout := o.clock.now(), o.timeout()
+	now, timeout := o.clock.now(), o.watch.Timeout(o.delays())
 	frame := o.pingFrame()
 	frame.Report = o.beatsReport()
 	o.ping(frame)

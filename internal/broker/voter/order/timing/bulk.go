@@ -1,4 +1,4 @@
-package order
+package timing
 
 import (
 	"slices"
@@ -9,8 +9,8 @@ import (
 // word for that is worth nothing. So while large blocks are about, each broker times how long it takes to
 // send bytes to a quorum itself, and allows the leader as much for each byte.
 const (
-	// gaugeBytes is the padding of a ping that times a link. Fewer bytes than this get no allowance.
-	gaugeBytes   = 16 << 10
+	// GaugeBytes is the padding of a ping that times a link. Fewer bytes than this get no allowance.
+	GaugeBytes   = 16 << 10
 	gaugePeriod  = 2 * time.Second
 	gaugeSamples = 3
 	// bulkMemory is the least time for which a large block is expected to come again.
@@ -67,37 +67,40 @@ func (g *gauge) extra(now time.Duration) time.Duration {
 	return 0
 }
 
-// gaugeLinks sends padded pings, if it is time to.
-func (o *Order) gaugeLinks() {
-	b, now := &o.watch.bulk, o.clock.now()
-	if b.note(now, 0); b.most() < gaugeBytes || now < b.gauged+gaugePeriod && b.gauged > 0 {
-		return
+// NoteBulk takes the size of a valid block, or of the requests that wait for one.
+func (w *Watch) NoteBulk(now time.Duration, bytes int) { w.bulk.note(now, bytes) }
+
+// Gauge reports whether it is time to send padded pings, and whether what earlier ones showed is stale.
+func (w *Watch) Gauge(now time.Duration) (due, stale bool) {
+	b := &w.bulk
+	if b.note(now, 0); b.most() < GaugeBytes || now < b.gauged+gaugePeriod && b.gauged > 0 {
+		return false, false
 	}
-	stale := now-b.gauged > bulkMemory
+	stale = now-b.gauged > bulkMemory
 	b.gauged = now
-	frame := o.pingFrame()
-	ping := frame.GetPing()
-	ping.Nonce, ping.Padding = ping.Nonce-1, make([]byte, gaugeBytes) // a plain ping may have this instant too
-	for _, p := range o.peers {
-		if p.link == nil || p.link.delays.gauge.waiting {
-			continue
-		}
-		g := &p.link.delays.gauge
-		if g.sent, g.usual, g.waiting = time.Duration(ping.Nonce), p.link.delays.least(), true; stale {
-			g.extras = nil
-		}
-		o.send(p.id, frame)
-	}
+	return true, stale
 }
 
-// carrying is how long an honest leader may take to send so many bytes to everyone.
-func (o *Order) carrying(bytes int) time.Duration {
-	if bytes < gaugeBytes {
+// Pad reports whether the link should be sent a padded ping with that nonce. It has one at a time.
+func (l *Link) Pad(nonce time.Duration, stale bool) bool {
+	g := &l.gauge
+	if g.waiting {
+		return false
+	}
+	if g.sent, g.usual, g.waiting = nonce, l.least(), true; stale {
+		g.extras = nil
+	}
+	return true
+}
+
+// Carrying is how long an honest leader may take to send so many bytes to everyone.
+func (d Delays) Carrying(bytes int) time.Duration {
+	if bytes < GaugeBytes {
 		return 0
 	}
-	extra := o.ranked(o.state.Cluster().Quorum(), 0, func(d *delays, now time.Duration) time.Duration { return d.gauge.extra(now) })
-	return min(gaugeMargin*extra*time.Duration(bytes/gaugeBytes), maxPatience/bulkTrips)
+	extra := d.ranked(d.Cluster.Quorum(), 0, func(l *Link, now time.Duration) time.Duration { return l.gauge.extra(now) })
+	return min(gaugeMargin*extra*time.Duration(bytes/GaugeBytes), maxPatience/bulkTrips)
 }
 
 // bulkDelay is what the large blocks that may be on their way add to one wait.
-func (o *Order) bulkDelay() time.Duration { return bulkTrips * o.carrying(o.watch.bulk.most()) }
+func (w *Watch) bulkDelay(d Delays) time.Duration { return bulkTrips * d.Carrying(w.bulk.most()) }

@@ -1,0 +1,41 @@
+package pace
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/host/measure"
+)
+
+const (
+	// A timer is up to timerSlack late on a machine with time to spare. One long pause,
+	// as for a garbage collection, counts for no more than maxSample.
+	timerSlack, maxSample = 1500 * time.Microsecond, 5 * time.Millisecond
+	samplesAveraged       = 64
+)
+
+// Lateness tells from the loop's ticks whether its machine is short of processors.
+// Queues cannot: a full link makes them too, and fewer blocks do not relieve that.
+type Lateness struct {
+	late measure.Average[time.Duration] // past timerSlack
+}
+
+// Add takes how late one tick was.
+func (l *Lateness) Add(late time.Duration) {
+	l.late.Add(min(max(late-timerSlack, 0), maxSample), samplesAveraged)
+}
+
+// Mean is that of recent ticks.
+func (l *Lateness) Mean() time.Duration { return l.late.Mean }
+
+// Claimed bounds the Mean that a peer says it has.
+func Claimed(lateness time.Duration) time.Duration { return min(max(lateness, 0), maxSample) }
+
+// Audience follows how many workers blocks feed. It may be read from any goroutine.
+type Audience struct{ workers atomic.Int64 }
+
+// Fed takes the most workers that an executed block can have had events for. Calls must not overlap.
+func (a *Audience) Fed(workers int) { a.workers.Store(max(int64(workers), a.workers.Load()*15/16)) }
+
+// Size is the workers that a recent block fed.
+func (a *Audience) Size() int { return int(a.workers.Load()) }
