@@ -314,7 +314,7 @@ func TestGatewayThatMayNotReadServesConsumersAndGivesNoneAFatalError(t *testing.
 		}
 		outdated(2)
 		c := r.join("c", group)
-		c.awaitRecall(r.dial("c"), 2) // it may be the consumer's, with a position that it has kept
+		c.awaitRecall(r.dial("c")) // it may be the consumer's, with a position that it has kept
 		c.startAgain()
 		for _, offset := range []int64{0, 1, 2, 3, 0, 1} {
 			c.one(offset)

@@ -184,11 +184,12 @@ func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 			group, allowSkips = claim.Group, c.catalog.allowsSkips(claim.Group)
 		}
 		admitted, err := claim.Admit(c.number, allowSkips)
-		if admitted {
+		switch {
+		case admitted:
 			events, err = c.eventsFor(w, claim)
-		} else if err == nil {
+		case err == nil:
 			continue
-		} else {
+		default:
 			err = fmt.Errorf("offset %d of lane %d: %w. Give a reader a client.id of its own, or let a consumer seek by 'tallylog group update %s --allow-skips': %w",
 				w.offset, w.lane, err, claim.Group, unreadable)
 		}

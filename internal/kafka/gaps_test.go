@@ -19,9 +19,9 @@ func (w *wire) none(offset int64) {
 	}
 }
 
-// awaitRecall fetches beyond a gap until the consumer is asked to join again.
-func (c *classic) awaitRecall(w *wire, offset int64) {
-	eventually(c, "it is asked to start again", func() bool { w.none(offset); return c.heartbeat() != 0 })
+// awaitRecall fetches from offset 2, beyond a gap, until the consumer is asked to join again.
+func (c *classic) awaitRecall(w *wire) {
+	eventually(c, "it is asked to start again", func() bool { w.none(2); return c.heartbeat() != 0 })
 }
 
 func TestNoReaderOfItsCallerLetsAConsumerLeap(t *testing.T) {
@@ -38,7 +38,7 @@ func TestNoReaderOfItsCallerLetsAConsumerLeap(t *testing.T) {
 			c := r.join("same", group)
 			read(c, r.dial("same"))
 			leaper := r.dial("same")
-			c.awaitRecall(leaper, 2)
+			c.awaitRecall(leaper)
 			c.startAgain()
 			eventually(t, "it is told", func() bool {
 				records, code := leaper.fetch(2, 1, fetchWait)
@@ -67,7 +67,7 @@ func TestAReaderOfItsCallerHidesNoSkipFromTheLedger(t *testing.T) {
 			c, reader := r.join("same", group), r.dial("same")
 			if readerFirst {
 				reader.one(0)
-				c.awaitRecall(c.wire, 2)
+				c.awaitRecall(c.wire)
 				c.startAgain()
 			}
 			c.one(2)
@@ -129,7 +129,7 @@ func TestAConsumerThatDialsAgainAndDoesNotCommitMayDoSoAsItStartsAgain(t *testin
 		r.fill(0, make([]tallylog.Event, 3)...)
 		c, next := r.join("c", group), r.dial("c")
 		r.dial("c").fetch(0, 1<<20, fetchWait)
-		c.awaitRecall(next, 2)
+		c.awaitRecall(next)
 		wantCode(t, c.commit(1), nil)
 		c.startAgain()
 		next.one(1)

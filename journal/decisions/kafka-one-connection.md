@@ -28,6 +28,17 @@ If a fetch has waited for 6 s with no commit, the lane is left out of one assign
 
 Where a group allows skips, a connection may leave a gap if no other has been sent more than it. It then has the lane to itself until that is committed, so the ledger lists just what it passed. Three designs that served several connections beside a gap lost on paper. They listed handled events as rejected, or let a tailing reader have every commit refused.
 
+## Figures
+
+Four franz-go consumers with their defaults joined one after another, on 32 lanes at 400 events a second. Each cell is one run of 45 s, on crowded cores. No lane moved for stalling.
+
+| Interval between commits | Longest wait, before | After | Repeats, before | After |
+|---|---|---|---|---|
+| 5 s | 3.0 s | 1.7 s | 3 | 7 |
+| 2 s | 0.65 s | 0.68 s | 2 | 4 |
+
+The scripts that had shown the two faults now have a step refused, rightly. The second group's consumer gets nothing, and the first has no repeat. The consumer that begins at offset 100 is never served, and is told so.
+
 ## What no design can help
 
 A reader fetches a lane from its committed offset and hangs up. The consumer then commits the offset where that stopped, with no event in hand, as Java's does after a seek. A sound consumer whose connection has broken sends the same requests. A second port for readers would leave the same case open on the first.
@@ -38,7 +49,7 @@ The hold on [consumers that have yet to hear of a restart](../bugs/kafka/strays.
 
 ## Tests
 
-The simulation's clients now break their connections, and its reader reads to the end. Its judge fails if any client is served past an uncommitted event that it was not sent. 120 seeds passed. An event may now be listed as rejected though another connection was sent it, so that check goes by the connection that passed it. Every stock client's churn test also has its connections broken.
+The simulation's clients now break their connections, and its reader reads to the end. Its judge fails if any client is served past an uncommitted event that it was not sent. 120 seeds passed. No seed of the usual 24 caught a connection that goes on from another's place, so that planted bug names a scripted test. An event may now be listed as rejected though another connection was sent it, so that check goes by the connection that passed it. Every stock client's churn test also has its connections broken.
 
 | Deleted test | Its successor |
 |---|---|
