@@ -56,6 +56,8 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [kafka-runs](decisions/kafka-runs.md) | Execution numbers Kafka's batches, and a gateway remembers nothing |
 | [kafka-refusals](decisions/kafka-refusals.md) | The gateway refuses a producer's batch where it used to guess |
 | [kafka-callers](decisions/kafka-callers.md) | A fetch counts for its caller, records have no epoch, and the operator accepts each recovery |
+| [kafka-one-connection](decisions/kafka-one-connection.md) | A Kafka caller works in one group of a topic, and each connection is served with no gap |
+| [ends-without-a-block](decisions/ends-without-a-block.md) | A quorum that has executed what it accepted says where a lane ends |
 | [kafka-users-and-groups](decisions/kafka-users-and-groups.md) | An unknown group is the member's own, and each user has a profile |
 | [exactly-once](decisions/exactly-once.md) | A commit rides in the batch of its results |
 | [splits](decisions/splits.md) | A split's new lanes wait for their parents |
