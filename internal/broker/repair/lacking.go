@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -31,7 +33,9 @@ type lacking struct {
 type lackedChapter struct {
 	bundles []uint32
 	events  lost.Set // that those have, and that were kept
-	asOf    uint64   // a checkpoint
+	// Only these decide which were. They stand still on full disks, where gaps are many.
+	floor  uint64
+	floors *wire.Floors
 }
 
 // Lacking returns an encoded lost.Set: the history that this broker has failed to get, and all that is voted
@@ -120,11 +124,11 @@ func (k *keeper) lookInto(height uint64, done func(datadir.Filing, *lackedChapte
 			return
 		}
 		k.stores.File(k.cfg.Loop, f.Chapter, f.Table, func(held []bool) {
-			c := &lackedChapter{asOf: st.Latest().Height}
+			c := &lackedChapter{floor: st.History.Floor(), floors: st.History.Floors()}
 			for _, name := range f.Lacking(held) {
 				c.bundles = append(c.bundles, name.Index)
 			}
-			if known := k.lacking.chapters[height]; known != nil && known.asOf == c.asOf && slices.Equal(known.bundles, c.bundles) {
+			if known := k.lacking.chapters[height]; known != nil && known.floor == c.floor && proto.Equal(known.floors, c.floors) && slices.Equal(known.bundles, c.bundles) {
 				done(f, known)
 				return
 			}

@@ -15,9 +15,15 @@ import (
 )
 
 // Each broker misses a different relay's bundles as its disk fills, and has no room to mend that.
-func TestAGroupThatFilledEveryDiskDrainsThem(t *testing.T) {
+// Later rules hold appends back before that.
+func TestAGroupThatFilledEveryDiskDrainsThem(t *testing.T) { fillAndDrain(t, identity.SixthRules) }
+
+func TestAGroupThatHasHeldItsTopicBackDrainsIt(t *testing.T) { fillAndDrain(t, identity.NewestRules) }
+
+func fillAndDrain(t *testing.T, rules identity.Rules) {
 	t.Parallel()
 	keys := identitytest.New(7, 1, func(c *wire.Cluster) {
+		c.Rules = uint32(rules)
 		c.Topics[0].Lanes = lanes
 		c.Settings = &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 1 << 20, CheckpointBytes: 1 << 20}
 	}).Cheap()
@@ -60,6 +66,9 @@ func TestAGroupThatFilledEveryDiskDrainsThem(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	if end := c.describe().Lanes[0].End; end == 0 || end >= uint64(c.sent) {
 		t.Fatalf("%d of %d events were appended to a lane, so the disks did not fill", end, c.sent)
+	}
+	if low := c.Nodes[0].Broker.Status().DiskLow; low != (rules < identity.SeventhRules) {
+		t.Fatalf("the disk is full: %v", low)
 	}
 	c.work(0)
 	c.RunFor(10 * time.Second)

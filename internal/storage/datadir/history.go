@@ -116,6 +116,9 @@ func (h *History) Floor() uint64 { return h.floor.Load() }
 // it once the extracts are here. It does not block.
 func (h *History) Wanted(height uint64) bool { return height > h.extracts.floors.Load().GetChapters() }
 
+// Floors returns the agreed ones, which are immutable, or nil under the first rules. It does not block.
+func (h *History) Floors() *wire.Floors { return h.extracts.floors.Load() }
+
 // FloorOf returns the height at and below which a topic's history may be gone. It does not block.
 func (h *History) FloorOf(topic wire.TopicID) uint64 {
 	if floor, ok := h.extracts.floor(topic); ok {
