@@ -66,6 +66,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [disk-layout](decisions/disk-layout.md) | Payloads go into recycled segments, and the index into chapters |
 | [own-groups](decisions/own-groups.md) | A member's own groups travel with the configuration, but take no version |
 | [retention](decisions/retention.md) | Each topic has its own floor, and a full cluster can drain |
+| [short-disks](decisions/short-disks.md) | Appends wait before disks fill, and nothing is removed early |
 | [recovery](decisions/recovery.md) | Brokers jump to checkpoints, and admins sign a plan when more than f disks are lost |
 | [eras](decisions/eras.md) | A recovery seals the old era and certifies a cut, with no leader |
 | [voters](decisions/voters.md) | Voters change one at a time, each step ends a roster with a boundary block, and a newcomer counts once it has the history |

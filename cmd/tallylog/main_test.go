@@ -87,6 +87,9 @@ func condition(name string) (bool, error) {
 	case "previous-has-fifth-rules":
 		rules, err := previousRules()
 		return rules >= identity.FifthRules, err
+	case "previous-has-sixth-rules":
+		rules, err := previousRules()
+		return rules >= identity.SixthRules, err
 	case "previous-is-retired":
 		rules, err := previousRules()
 		return rules < identity.FourthRules, err

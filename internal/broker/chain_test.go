@@ -55,17 +55,6 @@ func TestBrokersRestateAConfigurationWhoseLinksAllHaveLost(t *testing.T) {
 	}
 }
 
-func TestTheFifthReleaseCanFollowAChainWhoseLinksWereLost(t *testing.T) {
-	known.Limit(t)
-	l := startWithLostLinks(t)
-	for id := range wire.Seat(3) {
-		l.Restart(id)
-	}
-	if l.RunFor(3 * time.Second); l.exportFile().Mended() {
-		t.Error("the export has a link of a kind that it refuses")
-	}
-}
-
 // Brokers 2 and 3 stand for voters that have left since, and destroyed their keys.
 func TestLostLinksAreMendedWithoutAQuorumOfTheVotersOfThen(t *testing.T) {
 	known.Limit(t)

@@ -28,11 +28,14 @@ Until appends waited, the other group's p99 was 46 and 53 ms in every row. So a 
 | Relays drop a held topic's batches | A producer cannot tell that from a hostile relay, and would try every other |
 | Ask by a description of the topic | It carries every lane's offsets |
 
-Three smaller changes follow from the same aim.
+Four smaller changes follow from the same aim.
 
 - The hold goes by the newest expired mark. By the oldest, each step that a group passed opened the topic before any room was back, for up to a minute if the limit was the age.
 - A held topic gets a checkpoint within a second of its group passing history that is past its age.
 - It begins with at least an eighth of what is kept still free, up to 4 GiB, which is ten seconds of the full load. It ends at half as much again, since each new hold wastes what was in flight.
+- A broker read the rows of every chapter with a gap again after each checkpoint. It now does so only when a floor has moved. The gain was not measured.
+
+`TestAGroupThatFilledEveryDiskDrainsThem` no longer filled its disks under these rules, so it runs under the sixth, and `TestAGroupThatHasHeldItsTopicBackDrainsIt` plays the same under the newest.
 
 ### What it costs
 

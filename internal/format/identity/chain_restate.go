@@ -36,18 +36,6 @@ func Restates(change *wire.MembersChange) bool {
 	return change.GetProposal() == nil && len(change.GetHeader()) == 0
 }
 
-// Mended reports whether a chain under the fifth rules has a link that the fifth release cannot follow: a
-// restatement, or a voter's admission as the first since an upgrade.
-func (ch *Chain) Mended() bool {
-	for at := ch; at.link != nil && ch.cluster.Rules() == FifthRules; at = at.before {
-		_, candidate := at.cluster.roster.Candidate()
-		if change := at.link.GetChange(); change != nil && (Restates(change) || candidate != wire.NoMember && at.before.cluster.Rules() < FifthRules) {
-			return true
-		}
-	}
-	return false
-}
-
 func (c *Cluster) followRestatement(change *wire.MembersChange) (*Cluster, error) {
 	if change.Rebased.GetVersion() != change.Version || len(change.Approvals) > 0 || len(change.Confirmations) > MaxSeats {
 		return nil, errors.New("it is malformed")

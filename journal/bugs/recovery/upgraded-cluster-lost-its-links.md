@@ -24,7 +24,7 @@ This is row 4.4 of the list of known faults.
 
 ## An argument that no fix can exist for those two
 
-`TestLostLinksAreMendedWithoutAQuorumOfTheVotersOfThen` and `TestTheFifthReleaseCanFollowAChainWhoseLinksWereLost` are marked.
+`TestLostLinksAreMendedWithoutAQuorumOfTheVotersOfThen` is marked. `TestTheFifthReleaseCanFollowAChainWhoseLinksWereLost` was too, and has no successor, since that release's programs are no longer served.
 
 Whoever has the old cluster file knows only the keys of then. If more than f of those are destroyed, all that can still be signed could also be signed by a thief of fewer than a quorum's keys, in a cluster where nobody has left. To accept it would let that thief lead every client to other voters, and to refuse or wait is what happens now. Such a cluster goes on running, and `recover export` reads its folders.
 
