@@ -34,6 +34,7 @@ type keeper struct {
 	dirty     bool // it has more than the bucket's
 	published time.Time
 	extended  time.Time // when it last looked for steps before the first
+	erases    time.Time // when the bucket last passed for one that does
 	unfiled   bool      // the last seal that was asked for did not come
 	lateStart error     // why the last head was not claimed
 	pending   []*job    // the steps after the draft's last
@@ -84,6 +85,9 @@ func (k *keeper) run(ctx context.Context) error {
 
 func (k *keeper) round(ctx context.Context) (outcome, error) {
 	c := k.Source.Trust().Cluster()
+	if err := k.recheckErases(ctx, c); err != nil {
+		return waiting, err
+	}
 	if !slices.ContainsFunc(c.Config.Topics, func(t *wire.Topic) bool { return t.Name == k.name && k.isListed(t) }) {
 		if k.Patience > 0 {
 			return finished, k.keepUp(ctx)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,7 +47,8 @@ type memory struct {
 	synced  bool
 	delay   time.Duration
 	// write, if set, may fail each Put and Delete before it takes effect.
-	write func() error
+	write     func() error
+	versioned atomic.Bool
 }
 
 func newMemory() *memory { return &memory{objects: map[string][]byte{}} }
@@ -107,6 +109,13 @@ func (m *memory) Folders(context.Context) (folders []string, _ error) {
 		}
 	}
 	return union(folders), nil
+}
+
+func (m *memory) CheckErases(context.Context, string, string) error {
+	if m.versioned.Load() {
+		return bucket.ErrKeepsVersions
+	}
+	return nil
 }
 
 func (m *memory) Sync(context.Context) error {

@@ -58,6 +58,8 @@ type Archiver struct {
 	Memory int64
 	// Patience, unless it is 0, has Run end once all that came before it is archived, or nothing has been gained for so long.
 	Patience time.Duration
+	// KeepOldVersions accepts a bucket in which archive_age only hides steps.
+	KeepOldVersions bool
 	// Progress is called after each round of a topic's, from any goroutine.
 	Progress func(Progress)
 	Log      *slog.Logger
@@ -79,14 +81,21 @@ type Progress struct {
 	Through time.Time `json:"through"`
 }
 
-// Run works until ctx ends. It logs each failure, and tries again.
+// Run works until ctx ends. It logs each failure, and tries again, but does not begin with a bucket that gives bucket.ErrKeepsVersions.
 func (a *Archiver) Run(ctx context.Context) error {
 	a.memory = semaphore.NewWeighted(a.Memory)
 	var group errgroup.Group
 	var started []string
+	var refusal error
 	warn := sync.OnceFunc(func() { a.Log.WarnContext(ctx, errUnlisted.Error()) })
 	err := a.persist(ctx, "the list of topics", func() (outcome, error) {
 		names, err := a.topics(ctx, len(started) == 0)
+		if err == nil && len(started) == 0 {
+			if err := a.checkErases(ctx, names...); errors.Is(err, bucket.ErrKeepsVersions) { // the keepers meet any other
+				refusal = err
+				return finished, nil
+			}
+		}
 		for _, name := range names {
 			if !slices.Contains(started, name) {
 				started = append(started, name)
@@ -105,7 +114,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 		return waiting, sleep(ctx, time.Duration(min(len(started), 1))*4*pollEvery)
 	})
 	if err == nil && len(started) == 0 {
-		err = errUnlisted
+		err = cmp.Or(refusal, errUnlisted)
 	}
 	return cmp.Or(group.Wait(), err)
 }

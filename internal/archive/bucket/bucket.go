@@ -20,6 +20,8 @@ var (
 	ErrReplaced = errors.New("another writer has replaced the object")
 	// ErrRefused takes a change of the settings, or of the bucket's permissions.
 	ErrRefused = errors.New("the bucket refuses the request")
+	// ErrKeepsVersions takes a lifecycle rule that removes old versions.
+	ErrKeepsVersions = errors.New("the bucket has versioning")
 	// ErrFull takes more space.
 	ErrFull = errors.New("the bucket is full")
 )
@@ -40,6 +42,9 @@ type Bucket interface {
 	List(ctx context.Context, folder string, visit func(name string) bool) error
 	// Folders returns the names of the folders at the top, in any order.
 	Folders(ctx context.Context) ([]string, error)
+	// CheckErases fails with ErrKeepsVersions if the bucket may for ever keep what is deleted from a folder. The witness is an object
+	// in it that is written often, whose version speaks for a bucket that will not show its settings.
+	CheckErases(ctx context.Context, folder, witness string) error
 	// Sync makes durable the objects that no Put has: those of a writer that was killed, or of a folder that was moved.
 	Sync(ctx context.Context) error
 }

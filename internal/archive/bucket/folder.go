@@ -134,6 +134,8 @@ func (f folder) Folders(ctx context.Context) (names []string, _ error) {
 	return names, err
 }
 
+func (folder) CheckErases(context.Context, string, string) error { return nil }
+
 func (f folder) Sync(ctx context.Context) error {
 	return f.at(ctx, ".", func(path string) error {
 		dir, err := os.Open(path)

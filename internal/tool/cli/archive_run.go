@@ -40,6 +40,7 @@ type archiveRunFlags struct {
 	part, memory, backupDir string
 	index                   []string
 	untilEnd, backup        bool
+	keepOldVersions         bool
 	backupEvery             time.Duration
 	inCache                 bool // backupDir is the default
 }
@@ -73,6 +74,7 @@ It logs each failure, and tries again. The certificate needs the role archiver o
 	}
 	requiredFlag(cmd, &flags.url, "to", "the archive's `URL`: a folder or s3://BUCKET/PREFIX")
 	flags.addS3(cmd)
+	addKeepOldVersions(cmd, &flags.keepOldVersions)
 	f := cmd.Flags()
 	f.StringVar(&flags.part, "part", "1/1", "as archiver `K/N`, take every Nth step, and any that is overdue")
 	f.StringSliceVar(&flags.index, "index", []string{string(archive.Key)}, "index these `FIELD`s of new events: key, or header:NAME")
@@ -88,8 +90,14 @@ It logs each failure, and tries again. The certificate needs the role archiver o
 	return cmd
 }
 
+func addKeepOldVersions(cmd *cobra.Command, keep *bool) {
+	// It lets a bucket keep what archive_age deletes (gain not measured). It is off, since members who vote for an age may have
+	// to erase. Turn it on if you remove old versions otherwise, or must keep them. See journal/bugs/archives/versioned-bucket.md.
+	cmd.Flags().BoolVar(keep, "keep-old-versions", false, "accept a versioned bucket in which archive_age erases nothing")
+}
+
 func (f *archiveRunFlags) archiver(conn *blocking.Conn) (*archive.Archiver, error) {
-	a := &archive.Archiver{Credential: conn.Core.Credential, Overdue: archiveOverdue, Log: slog.Default(), Keys: func() archive.Keys {
+	a := &archive.Archiver{Credential: conn.Core.Credential, Overdue: archiveOverdue, KeepOldVersions: f.keepOldVersions, Log: slog.Default(), Keys: func() archive.Keys {
 		return archive.Keys{Member: conn.Core.Credential.Member, Held: conn.Profile.ReadingKeys()}
 	}}
 	if _, err := fmt.Sscanf(f.part+"\n", "%d/%d\n", &a.Part, &a.Parts); err != nil || a.Part < 1 || a.Part > a.Parts || a.Parts > maxParts {
@@ -166,7 +174,9 @@ func (f *archiveRunFlags) run(ctx context.Context, a *app, conn *blocking.Conn, 
 		return shown.print(a)
 	}
 	var backups sync.WaitGroup
+	ctx, stop := context.WithCancel(ctx)
 	defer backups.Wait()
+	defer stop() // the archiver may refuse to begin
 	backups.Go(func() {
 		for f.backup && ctx.Err() == nil {
 			pause := f.backupEvery

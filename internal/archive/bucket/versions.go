@@ -1,0 +1,74 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/lifecycle"
+)
+
+func (b *s3) CheckErases(ctx context.Context, folder, witness string) error {
+	if versioned, err := b.isVersioned(ctx, path.Join(folder, witness)); err != nil || !versioned {
+		return err
+	}
+	var rules []lifecycle.Rule
+	err := b.retry(ctx, folder, func(ctx context.Context, _ string, _ *watchdog) error {
+		config, err := b.client.GetBucketLifecycle(ctx, b.bucket)
+		if err == nil {
+			rules = config.Rules
+		} else if minio.ToErrorResponse(err).Code == "NoSuchLifecycleConfiguration" {
+			return nil
+		}
+		return err
+	})
+	prefix := path.Join(b.prefix, folder) + "/"
+	switch {
+	case isUntold(err):
+		return fmt.Errorf("%w, and will not show this key its lifecycle rules, which takes s3:GetLifecycleConfiguration", ErrKeepsVersions)
+	case err == nil && !slices.ContainsFunc(rules, func(r lifecycle.Rule) bool { return removesOldVersions(r, prefix) }):
+		return fmt.Errorf("%w, and no lifecycle rule removes all noncurrent versions under %s", ErrKeepsVersions, prefix)
+	}
+	return err
+}
+
+// isVersioned also holds if versioning is suspended, since the versions from before that stay.
+func (b *s3) isVersioned(ctx context.Context, witness string) (versioned bool, err error) {
+	err = b.retry(ctx, witness, func(ctx context.Context, _ string, _ *watchdog) error {
+		config, err := b.client.GetBucketVersioning(ctx, b.bucket)
+		versioned = config.Enabled() || config.Suspended()
+		return err
+	})
+	if !isUntold(err) {
+		return versioned, err
+	}
+	var firstByte minio.GetObjectOptions
+	firstByte.Set("Range", "bytes=0-0")
+	err = b.retry(ctx, witness, func(ctx context.Context, key string, _ *watchdog) error {
+		body, info, _, err := b.client.GetObject(ctx, b.bucket, key, firstByte)
+		if err != nil {
+			return err
+		}
+		versioned = info.VersionID != "" && info.VersionID != "null"
+		return body.Close()
+	})
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return versioned, err
+}
+
+// isUntold reports whether a service will not show a setting to this key, or has no such setting.
+func isUntold(err error) bool { return errors.Is(err, ErrRefused) || errors.Is(err, ErrNotFound) }
+
+// removesOldVersions reports whether a rule does so for every object under a prefix, and spares none.
+func removesOldVersions(r lifecycle.Rule, prefix string) bool {
+	f, old := r.RuleFilter, r.NoncurrentVersionExpiration
+	picks := !f.Tag.IsEmpty() || len(f.And.Tags) > 0 || max(f.ObjectSizeLessThan, f.ObjectSizeGreaterThan, f.And.ObjectSizeLessThan, f.And.ObjectSizeGreaterThan) > 0
+	return r.Status == "Enabled" && old.NoncurrentDays > 0 && old.NewerNoncurrentVersions == 0 && !picks &&
+		strings.HasPrefix(prefix, r.Prefix) && strings.HasPrefix(prefix, f.Prefix) && strings.HasPrefix(prefix, f.And.Prefix)
+}
