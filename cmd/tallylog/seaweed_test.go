@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/minio/minio-go/v7/pkg/lifecycle"
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket/buckettest"
@@ -26,6 +27,23 @@ func TestAnArchiveAndItsBackupWorkInSeaweedFS(t *testing.T) {
 			return errors.Join(setUp(env), os.WriteFile(filepath.Join(env.WorkDir, "s3.toml"), settings, 0o600))
 		},
 	})
+}
+
+func TestAnAgeNeedsARuleForOldVersionsInSeaweedFS(t *testing.T) {
+	access, _ := buckettest.Seaweed(t)
+	admin, p := buckettest.Admin(t, access), scripts()
+	p.Dir, p.Files, p.Setup = "", []string{"testdata/seaweedfs/versioned/archive.txtar"}, func(env *testscript.Env) error {
+		path := filepath.Join(env.WorkDir, "s3.toml")
+		env.Setenv("URL", buckettest.URL)
+		env.Setenv("TALLYLOG_S3", path)
+		return errors.Join(setUp(env), config.Create(path, config.Encode(config.S3(access)), 0o600), admin.EnableVersioning(t.Context(), buckettest.Name))
+	}
+	p.Cmds["expire-versions"] = func(ts *testscript.TestScript, _ bool, prefix []string) {
+		ts.Check(admin.SetBucketLifecycle(t.Context(), buckettest.Name, &lifecycle.Configuration{Rules: []lifecycle.Rule{{
+			ID: "old", Status: "Enabled", RuleFilter: lifecycle.Filter{Prefix: prefix[0]}, NoncurrentVersionExpiration: lifecycle.NoncurrentVersionExpiration{NoncurrentDays: 1},
+		}}}))
+	}
+	testscript.Run(t, p)
 }
 
 func TestBrokersMendAndServeFromAnArchiveInSeaweedFS(t *testing.T) {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"testing"
 	"time"
 )
@@ -14,7 +15,9 @@ func TestAnAgeIsRefusedInABucketThatKeepsOldVersionsUnlessThoseAreWanted(t *test
 		c.config.ArchiveAge = c.seal(2).Time - c.seal(0).Time
 		a := c.archiver(b, 0)
 		a.Patience = 0
-		wantError(c, a.Run(c.Context()), "archive_age of "+topic+" would erase nothing")
+		ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
+		defer cancel()
+		wantError(c, a.Run(ctx), "archive_age of "+topic+" would erase nothing")
 		c.wantWhole(b, 0)
 		a = c.archiver(b, 0)
 		a.KeepOldVersions = true

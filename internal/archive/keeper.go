@@ -44,6 +44,8 @@ type keeper struct {
 	leftovers []string             // the notes and indexes that were there at the start
 	stoodIn   map[uint64]time.Time // when it last took up a step of each other part
 
+	toldUnlisted bool
+
 	// fetching has one place for each core. Steps that were all fetched together would then all be compressed together, while the servers idled.
 	fetching *semaphore.Weighted
 
@@ -88,7 +90,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if err := k.recheckErases(ctx, c); err != nil {
 		return waiting, err
 	}
-	if !slices.ContainsFunc(c.Config.Topics, func(t *wire.Topic) bool { return t.Name == k.name && k.isListed(t) }) {
+	if !slices.ContainsFunc(c.Config.Topics, func(t *wire.Topic) bool { return t.Name == k.name && isListed(t, k.Credential.Member) }) {
 		if k.Patience > 0 {
 			return finished, k.keepUp(ctx)
 		}

@@ -121,32 +121,37 @@ func (a *Archiver) Run(ctx context.Context) error {
 
 var errUnlisted = errors.New("no topic lists this member's archive: see tallylog topic update --archives")
 
-// topics returns those that list the member, and those whose heads it must keep up. At first it also looks for heads that the bucket's list lacks.
-func (a *Archiver) topics(ctx context.Context, first bool) (names []string, _ error) {
+func (a *Archiver) topics(ctx context.Context, first bool) ([]string, error) {
 	c, err := a.Source.Cluster(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if names, err = listedTopics(ctx, a.Bucket); err != nil && !isFault(err) {
+	return Topics(ctx, a.Bucket, c, a.Credential.Member, first)
+}
+
+// Topics returns those that list a member, and those whose heads it must keep up. A search also finds any that the bucket's list lacks.
+func Topics(ctx context.Context, b bucket.Bucket, c *identity.Cluster, m wire.MemberID, search bool) ([]string, error) {
+	names, err := listedTopics(ctx, b)
+	if err != nil && !isFault(err) {
 		return nil, err
 	}
-	if first {
-		more, err := headedBeyond(ctx, a.Bucket, names)
+	if search {
+		more, err := headedBeyond(ctx, b, names)
 		if names = append(names, more...); err != nil {
 			return nil, err
 		}
 	}
 	names = names[:min(len(names), 2*identity.MaxTopics)] // recoveries may have given some up
 	for _, t := range c.Config.Topics {
-		if a.isListed(t) {
+		if isListed(t, m) {
 			names = append(names, t.Name)
 		}
 	}
 	return union(names), nil
 }
 
-func (a *Archiver) isListed(t *wire.Topic) bool {
-	return slices.Contains(identity.ArchivesOf(t), uint32(a.Credential.Member))
+func isListed(t *wire.Topic, m wire.MemberID) bool {
+	return slices.Contains(identity.ArchivesOf(t), uint32(m))
 }
 
 // outcome is that of one round of work.

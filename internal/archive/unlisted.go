@@ -40,6 +40,11 @@ func (k *keeper) keepUp(ctx context.Context) error {
 	} else if k.draft.stored == nil {
 		return k.checkNeverHeaded(ctx)
 	}
+	if t := k.draft; !k.toldUnlisted && t.head.Attested != nil && lists(t.Config, t) && !t.kept(t.head.Attested.Attested.Query.Height) {
+		k.toldUnlisted = true
+		k.Log.WarnContext(ctx, "since a recovery the topic no longer lists this archive, so new events are not archived and retention does not wait: "+
+			"if the vote was given up, repeat it with tallylog topic update --archives", "topic", k.name)
+	}
 	unrenewed := k.renewUnlisted(ctx, c)
 	if err = k.put(ctx, spareHead, k.draft.stored); err == nil {
 		k.spare = k.draft.stored
@@ -171,5 +176,5 @@ func (t *Topic) endedBy(at int64, others []*Topic) bool {
 
 // lists reports whether a topic lists the signer of any of some heads.
 func lists(config *wire.Topic, heads ...*Topic) bool {
-	return slices.ContainsFunc(heads, func(t *Topic) bool { return slices.Contains(identity.ArchivesOf(config), uint32(t.Member)) })
+	return slices.ContainsFunc(heads, func(t *Topic) bool { return isListed(config, t.Member) })
 }

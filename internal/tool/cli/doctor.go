@@ -26,6 +26,7 @@ const thisMachine = "(here)"
 
 func (a *app) doctor() *cobra.Command {
 	var folder, dir string
+	var archive archiveCheck
 	cmd := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check the quorum, links, stores, relays, clocks, certificates and sync speed",
@@ -42,11 +43,14 @@ of a scratch file, which slows a broker on the same disk for a moment.`,
 	}
 	cmd.Flags().StringVar(&folder, "disk", "", "check only the disk of this `FOLDER`")
 	cmd.Flags().StringVar(&dir, "dir", "", "the member's `FOLDER`, if the profile is not in it")
+	archive.add(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if folder != "" {
 			return a.run(func(context.Context, []string) error { return a.examineDisk(folder) })(cmd, args)
 		}
-		return a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error { return a.examineCluster(ctx, c, dir) })(cmd, args)
+		return a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+			return a.examineCluster(ctx, c, dir, archive)
+		})(cmd, args)
 	}
 	return cmd
 }
@@ -61,7 +65,7 @@ func (a *app) examineDisk(folder string) error {
 	return a.printCheckups([]checkup{c})
 }
 
-func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, dir string) error {
+func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, dir string, archive archiveCheck) error {
 	profile, err := config.LoadProfile(a.profilePath())
 	if err != nil {
 		return badInput(err)
@@ -74,7 +78,11 @@ func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, dir string
 	if err != nil {
 		return err
 	}
-	return a.printCheckups(slices.Concat(all, readers, []checkup{checkCertificate(thisMachine, profile.Expires())}))
+	erasure, err := archive.examine(ctx, blocking.Of(c))
+	if err != nil {
+		return err
+	}
+	return a.printCheckups(slices.Concat(all, readers, erasure, []checkup{checkCertificate(thisMachine, profile.Expires())}))
 }
 
 func checkCluster(ctx context.Context, c *tallylog.Client) ([]checkup, error) {

@@ -90,6 +90,9 @@ func planRisks(p *recovery.Plan) []string {
 	default:
 		add("%s, unless %d or more of %s hide later blocks or run on old disks that were not marked.", kept, liars, names(p.Whole()))
 	}
+	if p.Statement.GetGiveUp() || p.LiarsToLose() == 0 {
+		add("Votes in lost blocks are lost too, so a topic may no longer list its archives, and retention then waits for none. Check each with tallylog topic describe before producers start.")
+	}
 	if ids, highest := p.Traces(); len(ids) > 0 {
 		add("BLOCKS UP TO %d ARE GIVEN UP. The folders of these have parts of them, but no broker can execute them: %s. "+
 			"If a better folder or backup exists, start its broker and plan again.", highest, names(ids))

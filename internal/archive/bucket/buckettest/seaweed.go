@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,8 +17,22 @@ import (
 	"github.com/tallyway/tallylog/internal/tool/devnet/devnettest"
 )
 
-// URL names the bucket that Seaweed makes.
-const URL = "s3://bank-0/log"
+// Name is that of the bucket that Seaweed makes, and URL names an archive in it.
+const (
+	Name = "bank-0"
+	URL  = "s3://" + Name + "/log"
+)
+
+// Admin returns a client with which to change the bucket's settings.
+func Admin(t testing.TB, access bucket.Access) *minio.Client {
+	t.Helper()
+	client, err := minio.New(strings.TrimPrefix(access.Endpoint, "http://"),
+		&minio.Options{Creds: credentials.NewStaticV4(access.AccessKey, access.SecretKey, ""), Region: access.Region, MaxRetries: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return client
+}
 
 // Seaweed serves S3 on loopback, with no telemetry, until stop is called or the test ends.
 func Seaweed(t testing.TB) (access bucket.Access, stop func()) {
@@ -34,10 +49,7 @@ func Seaweed(t testing.TB) (access bucket.Access, stop func()) {
 		t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", part, port+2*i+1)) }) // no flag moves these
 	}
 	weed.Dir, weed.Env, weed.Stderr = dir, []string{"HOME=" + dir, "TMPDIR=" + dir}, t.Output()
-	client, err := minio.New(host, &minio.Options{Creds: credentials.NewStaticV4(access.AccessKey, access.SecretKey, ""), Region: access.Region, MaxRetries: 1})
-	if err == nil {
-		err = os.WriteFile(filepath.Join(dir, "users.json"), users, 0o600)
-	}
+	client, err := Admin(t, access), os.WriteFile(filepath.Join(dir, "users.json"), users, 0o600)
 	if err == nil {
 		err = weed.Start()
 	}
@@ -47,7 +59,7 @@ func Seaweed(t testing.TB) (access bucket.Access, stop func()) {
 	stop = func() { _, _ = weed.Process.Kill(), weed.Wait() }
 	t.Cleanup(stop)
 	for end := time.Now().Add(3 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		if err = client.MakeBucket(t.Context(), "bank-0", minio.MakeBucketOptions{}); err == nil {
+		if err = client.MakeBucket(t.Context(), Name, minio.MakeBucketOptions{}); err == nil {
 			return access, stop
 		} else if time.Now().After(end) {
 			t.Fatal(err)

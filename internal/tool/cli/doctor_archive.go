@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog/internal/archive"
+	"github.com/tallyway/tallylog/internal/archive/bucket"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
+)
+
+// archiveCheck is what the doctor is told of the member's archive, of which the cluster knows no URL.
+type archiveCheck struct {
+	archiveFlags
+	keepOldVersions bool
+}
+
+func (f *archiveCheck) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.url, "archive", "", "also check that archive_age can erase events in the member's archive at this `URL`")
+	f.addS3(cmd)
+	addKeepOldVersions(cmd, &f.keepOldVersions)
+	cmd.MarkFlagsMutuallyExclusive("archive", "disk")
+}
+
+func (f *archiveCheck) examine(ctx context.Context, conn *blocking.Conn) ([]checkup, error) {
+	if f.url == "" {
+		if *f != (archiveCheck{}) {
+			return nil, badInputf("--s3 and --keep-old-versions need --archive")
+		}
+		return nil, nil
+	}
+	b, err := f.bucket(f.url)
+	if err != nil {
+		return nil, badInput(err)
+	}
+	c := checkup{Check: "archive", Subject: thisMachine, Found: "it keeps nothing past an archive_age"}
+	if f.keepOldVersions {
+		c.Found = "it may keep old versions, as you have said"
+		return []checkup{c.passes(true, "")}, nil
+	}
+	if err = checkErases(ctx, conn, b); err != nil {
+		c.Found = err.Error()
+	}
+	if errors.Is(err, bucket.ErrKeepsVersions) {
+		return []checkup{c.passes(false, "until then, an archiver refuses it")}, nil
+	}
+	return []checkup{c.passes(err == nil, "see that a quorum and the bucket answer")}, nil
+}
+
+func checkErases(ctx context.Context, conn *blocking.Conn, b bucket.Bucket) error {
+	if _, err := conn.Describe(ctx); err != nil {
+		return err
+	}
+	names, err := archive.Topics(ctx, b, conn.Cluster(), conn.Core.Credential.Member, true)
+	if err != nil {
+		return err
+	}
+	return archive.CheckErases(ctx, b, conn.Cluster(), names...)
+}

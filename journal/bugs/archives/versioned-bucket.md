@@ -1,0 +1,18 @@
+# In a versioned bucket, archive_age erased nothing
+
+**How it showed.** By reading. With versioning, which Object Lock needs, a delete only hides an object. The archiver, `verify` and every read then said that expired events were gone, while any key that may read old versions could still fetch them.
+
+**Fix.** For each topic with an age, the archiver asks whether the bucket has or once had versioning. If so, an enabled lifecycle rule must remove all noncurrent versions under the topic's prefix. A rule that picks by tag or size, or keeps the newest few, does not count. `--keep-old-versions` is the operator's word that they may stay. `doctor --archive` makes the same check.
+
+An archiver does not start with that pair. One that is running looks again every 30 s, since members may vote for an age at any time. It then stops only that topic, so that a vote ends neither its other topics nor its backups, and it goes on by itself once there is a rule. Meanwhile `status` shows the archive as behind, and retention waits.
+
+A key with only the rights that the manual named may not ask about versioning. To refuse it would have stopped every archiver that has an age. So the version id of the topic's head, which is written every 30 s, answers in its place. Only a bucket that proves to be versioned needs the right to read its rules.
+
+| Not chosen | Why |
+|---|---|
+| To delete each version | That needs wider rights, and undoes what versioning protects against: a stolen archiver's key |
+| A key in the S3 file | Brokers share that file, and those of the sixth release refuse unknown keys |
+
+**What it cannot see.** A suspended bucket that hides its settings gives new objects no version id, and passes. Snapshots under a folder, and a bucket's replicas, are out of its sight too.
+
+**Tests.** `TestAnAgeIsRefusedInABucketThatKeepsOldVersionsUnlessThoseAreWanted` and `TestARunningArchiverWaitsWhileItsBucketKeepsOldVersions` fail without the fix. `TestAnAgeNeedsARuleForOldVersionsInSeaweedFS` has the real commands. `TestAVersionedBucketErasesOnlyByARuleForAllOfAFoldersOldVersions` has the rules, on a mock. No service of Amazon's was run.
