@@ -97,6 +97,11 @@ func TestEachErrandsCheckPassesASoundRecordAndFailsOnADoctoredOne(t *testing.T) 
 		"producers-move-safely":    {"a wrong answer": unkept, "a row is stored twice": twice},
 		"only-the-lost-is-skipped": {"a wrong answer": unkept, "a neighbour changes": func(r record) { r["taken"].Events[0].Sum = 12 }},
 		"lost-proofs-lapse":        {"a wrong verdict": unkept},
+		"spools-are-only-caches": {
+			"one outlives its topic":   unkept,
+			"one yields another event": func(r record) { r["call a0"].Events[0].Sum = 99 },
+			"an event never arrives":   func(r record) { r["history"].Ledger = r["history"].Ledger[:1] },
+		},
 		"readers-skip-nothing": {
 			"a closed event is committed":  func(r record) { r["call a0"].Events[0].Sum = 99 },
 			"a removed reader reads":       func(r record) { r["closing"].Outcome = Done },

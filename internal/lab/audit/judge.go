@@ -99,6 +99,7 @@ var errandChecks = []struct {
 	{"powers-are-bounded", allOf((*judge).asExpected, (*judge).appendsHold), Members},
 	{"producers-move-safely", allOf((*judge).asExpected, (*judge).appendsHold), Relays},
 	{"only-the-lost-is-skipped", allOf((*judge).asExpected, (*judge).appendsHold, (*judge).fetchedIsStored), Rot},
+	{"spools-are-only-caches", allOf((*judge).asExpected, (*judge).appendsHold, (*judge).commitWasHandled), Spools},
 	{"lost-proofs-lapse", (*judge).asExpected, Loss},
 }
 

@@ -158,6 +158,7 @@ func (p part) serve(cable *cable, d diary, listen *string, folder string, run fu
 		}
 		if h.Disk != nil {
 			h.Disk = &smallDisk{FS: h.Disk, folder: folder, size: Config{FullDisks: p.FullDisks, Operations: p.Operations}.diskBytes(), filled: p.flag(filled)}
+			h.Disk = &spoolDisk{FS: h.Disk, part: p, diary: d}
 		}
 		liar.Corrupt(h, liar.Config{Lies: p.Lies, Gang: p.Gang, Active: func() bool { return !cable.truthful.Load() }, Tally: tally})
 	})

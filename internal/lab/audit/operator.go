@@ -55,6 +55,7 @@ const (
 	Rot        Operation = "rot"        // every copy of an event is damaged, and it is voted lost
 	Crowding   Operation = "crowding"   // the leader is slow, and then a broker that the quorum needs
 	Bursts     Operation = "bursts"     // with full disks, those are tiny and events are large for the whole run
+	Spools     Operation = "spools"     // a topic is deleted with its backlog, and a group drains one that has been through a recovery
 	Return     Operation = "return"     // a site is cut off and comes back, and for the whole run no liar's WRITE counts
 )
 
@@ -72,6 +73,7 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Archives: asErrand(Archives, (*errand).keepArchives), Buckets: asErrand(Buckets, (*errand).spoilBuckets),
 	Gateway: asErrand(Gateway, (*errand).changeUnderKafka), Members: inCalm(asErrand(Members, (*errand).tryPowers)),
 	Relays: inCalm(asErrand(Relays, (*errand).upsetRelays)), Rot: inCalm(asErrand(Rot, (*errand).loseEveryCopy)),
+	Spools:   asErrand(Spools, (*errand).outgrowSpools),
 	Crowding: inCalm((*run).crowdBrokers), Return: inCalm((*run).loseSite), Bursts: func(*run, context.Context) error { return nil },
 }
 
@@ -80,7 +82,7 @@ var apartFrom = map[Operation][]Operation{
 	Loss: {Recovery, Restore}, Restore: {Recovery}, Readers: {Keys, Privacy}, Holders: {Keys, Readers}, Results: {Loss, Restore},
 	Closing: {Voters, Privacy}, Archives: {Loss, Restore, Keys, Voters},
 	Buckets: {Loss, Restore, Keys, Voters, Archives}, Members: {Voters, Closing}, Relays: {Siblings, Keys}, Rot: {Backups, Restore, Holders},
-	Gateway: {Recovery, Loss, Restore, Results, Archives},
+	Gateway: {Recovery, Loss, Restore, Results, Archives}, Spools: {Loss, Restore, Gateway},
 }
 
 // Operations lists them all.

@@ -157,6 +157,9 @@ func (r *run) lay(port int) error {
 	if r.FullDisks {
 		spec.Terms.Settings.RetentionBytes, spec.Terms.Settings.CheckpointBytes = config.Size(r.diskBytes()/8), 0
 	}
+	if r.Seed%3 != 0 || r.with(Spools) {
+		spec.SpoolBytes = tinySpool
+	}
 	if r.with(Retention) {
 		spec.Terms.Settings.RetentionBytes = sharedRetention
 	}

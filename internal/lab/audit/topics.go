@@ -111,6 +111,10 @@ func (r *run) overflow(ctx context.Context) error {
 
 // fill appends at least so many events of one size.
 func (r *run) fill(ctx context.Context, topic string, events, size int) error {
+	return r.fillWith(ctx, topic, events, make([]byte, size))
+}
+
+func (r *run) fillWith(ctx context.Context, topic string, events int, value []byte) error {
 	p, err := obtain(ctx, "a producer to open", func(ctx context.Context) (*tallylog.Producer, error) { return r.client.OpenProducer(ctx, topic) })
 	if err != nil {
 		return err
@@ -118,7 +122,7 @@ func (r *run) fill(ctx context.Context, topic string, events, size int) error {
 	for sent := 0; sent < events && err == nil; sent++ {
 		patient, cancel := context.WithTimeout(ctx, patience)
 		var pending tallylog.Pending
-		if pending, err = p.Send(patient, nil, tallylog.Event{Topic: topic, Value: make([]byte, size)}); err == nil {
+		if pending, err = p.Send(patient, nil, tallylog.Event{Topic: topic, Value: value}); err == nil {
 			_, err = pending.Wait(patient)
 		}
 		cancel()
