@@ -34,6 +34,7 @@ type site struct {
 	producers, workers int
 	eventBytes         int
 	checkpointBytes    uint64 // if not 16 MiB
+	spoolBytes         int64  // if not the default
 	retention          uint64 // if not ample
 	roundTrip          time.Duration
 	// betweenMembers is added to the round trip, so that only a member's own machines are close.
@@ -106,7 +107,7 @@ func (l *load) build() {
 	r.plan = plan{
 		rules: identity.NewestRules, characters: l.characters, lies: l.site.lies, honestFor: time.Hour, storm: time.Hour,
 		latency: simhost.Delay{Min: l.roundTrip / 2, Max: l.roundTrip/2 + 200*time.Microsecond}, scheduling: r.Scheduling, work: r.Work,
-		syncTime: time.Millisecond, lanes: l.lanes, retention: cmp.Or(l.retention, ampleRetention), rowsAtOnce: 1, sizeBits: 1,
+		syncTime: time.Millisecond, lanes: l.lanes, retention: cmp.Or(l.retention, ampleRetention), rowsAtOnce: 1, sizeBits: 1, spoolBytes: l.spoolBytes,
 	}
 	r.upgrade, r.registers = &upgrade{run: r, done: true}, &registers{run: r}
 	r.buildServers(identitytest.New(members, 0, func(c *wire.Cluster) {

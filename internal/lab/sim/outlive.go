@@ -36,6 +36,9 @@ type outliving struct {
 	old      map[*simhost.Process]bool
 	lostRows int            // those from this one on are in no block from before the loss
 	handled  map[rowID]bool // by workers that started after it
+	// The rows from backedUp on are in no backup, so what the sessions before a loss wrote of them is given up.
+	backedUp     int
+	lostSessions map[wire.SessionID]bool
 }
 
 func (r *run) planLoss() {
@@ -49,14 +52,25 @@ func (r *run) planLoss() {
 	p.faults, p.flood, p.topics, p.jumps, p.storm, p.rowsAtOnce, p.sizeBits = nil, nil, nil, false, time.Hour, 6, 12
 	p.retention = ampleRetention
 	p.drawStores(r.rand)
+	if r.result.Seed/outliveEvery%2 == 1 {
+		p.spoolBytes, p.absent = pick(r.rand, []int64{8 << 10, 1 << 20}), true
+	}
 	r.upgrade, r.result.Plan = &upgrade{run: r, done: true}, "a recovery from old backups: "+p.String()
 }
 
-// outliveLoss puts every broker back on an old backup, twice, while all clients go on running.
+// addAbsentGroup adds one that never has a worker, so that spools keep all of the topic.
+func (p *plan) addAbsentGroup(c *wire.Cluster) {
+	if p.absent {
+		c.Groups = append(c.Groups, &wire.Group{Name: "absent", Topic: c.Groups[0].Topic, Members: c.Groups[0].Members})
+	}
+}
+
+// outliveLoss puts every broker back on an old backup, twice, while all clients go on running. Beside an
+// absent group the stores do too, with the lost events in their spools.
 func (r *run) outliveLoss() {
 	r.buildServers(r.plan.keys())
 	r.addOutbox(0)
-	o := &outliving{run: r, workers: map[wire.WorkerID]bool{}, epochs: map[check.Owner]bool{}, handled: map[rowID]bool{}}
+	o := &outliving{run: r, workers: map[wire.WorkerID]bool{}, epochs: map[check.Owner]bool{}, handled: map[rowID]bool{}, lostSessions: map[wire.SessionID]bool{}}
 	consumers := o.addConsumers()
 
 	o.await("the first rows", func() bool { return r.outboxes[0].stored > 0 })
@@ -64,6 +78,7 @@ func (r *run) outliveLoss() {
 	for _, s := range r.servers() {
 		backups = append(backups, s.Disk.Snapshot())
 	}
+	o.backedUp = len(r.outboxes[0].rows)
 	// A worker is replaced, so that the lost blocks give out ids and epochs.
 	consumers[0].kill()
 	joined, stored := len(o.workers), r.outboxes[0].stored
@@ -85,16 +100,25 @@ func (o *outliving) lose(backups []simhost.Snapshot, consumers []*node) {
 	session := outbox.sessions[len(outbox.sessions)-1]
 	r.result.Fired["lossy-recovery"]++
 	for _, n := range consumers {
-		o.old[n.process] = true
+		if o.old[n.process] = true; r.plan.absent {
+			n.keepDown(time.Hour)
+		}
+	}
+	for _, s := range outbox.sessions {
+		o.lostSessions[s.producer.Session()] = true
 	}
 	for i, s := range r.servers() {
 		if s.of.diskReplaced = true; s == s.of.server {
 			s.of.restoreMarked(backups[i])
-		} else {
+		} else if !r.plan.absent {
 			s.Disk.Restore(backups[i])
 		}
 	}
 	o.await("every consumer to say that its history is lost", func() bool { return len(o.old) == 0 })
+	if r.plan.absent && !r.calm { // so that the new consumers are late for the offsets that were lost
+		o.await("the lost rows to be appended again", func() bool { return outbox.sessions[len(outbox.sessions)-1] != session && outbox.stored > o.lostRows })
+		r.wait(spoolsEmptyIn)
+	}
 
 	r.endFaults()
 	outbox.grow()
@@ -160,6 +184,9 @@ func (o *outliving) given(process *simhost.Process, events []fetch.Event) (rows 
 		id := parseRowID(key)
 		if rows = append(rows, id); o.old[process] && id.row >= o.lostRows {
 			o.violate(LossIsTold, "a consumer that saw lost blocks was given row %d, of the new history", id.row)
+		}
+		if !o.old[process] && o.lostSessions[e.Origin.Producer] && id.row >= o.backedUp {
+			o.violate(OnlyACache, "a consumer that began after a recovery was given row %d, of the history that it gave up", id.row)
 		}
 	}
 	return rows

@@ -92,6 +92,15 @@ func (o overload) measure(t testing.TB, seed uint64) (figures []figure) {
 	return figures
 }
 
+// require fails for each goal that the first seed misses.
+func (o overload) require(t *testing.T) {
+	for _, f := range o.measure(t, 1) {
+		if !f.met() {
+			t.Error(f)
+		}
+	}
+}
+
 func TestOverloadPasses(t *testing.T) {
 	t.Parallel()
 	for _, o := range overloads {

@@ -56,11 +56,12 @@ type plan struct {
 	lanes                      uint32
 	copies                     wire.Copies
 	checkpointBytes, retention uint64
-	cacheBytes                 int64
+	cacheBytes, spoolBytes     int64
 	relays, producers, workers int
 	topics                     *topicsPlan // nil for most
 	vandal, secrets, strand    bool
 	splits, archives           bool
+	late, absent               bool     // these groups
 	contest                    *contest // nil for most
 	ordeal                     *ordeal  // likewise
 	resultEvery                uint64   // so many events, or 0 if workers emit nothing
@@ -188,7 +189,7 @@ func (p *plan) keys() *identitytest.Keys {
 		// Short deadlines let a short storm reach them.
 		g := c.Groups[0]
 		g.Copies, g.SessionTimeout, g.HandoffDeadline, g.StallAge = p.copies, int64(time.Second), int64(2*time.Second), int64(3*time.Second)
-	}, identitytest.Stores(stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.addGrowingTopic, p.addResultsTopic, p.addArchivedTopic, p.floodSettings)
+	}, identitytest.Stores(stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.addGrowingTopic, p.addResultsTopic, p.addArchivedTopic, p.addLateTopic, p.addAbsentGroup, p.floodSettings)
 }
 
 func (p *plan) String() string {
@@ -213,6 +214,12 @@ func (p *plan) String() string {
 	}
 	if p.archives {
 		names = append(names, archivedName)
+	}
+	if p.spoolBytes > 0 {
+		names = append(names, fmt.Sprint("spools of ", p.spoolBytes, " B"))
+	}
+	if p.late {
+		names = append(names, "late-group")
 	}
 	if p.resultEvery > 0 {
 		names = append(names, resultsName)

@@ -32,7 +32,7 @@ type server struct {
 func (r *run) newServer(of *brokerNode, address string, credential *identity.Credential, program func(*simhost.Process, *identity.Trust)) *server {
 	s := &server{node: r.newNode(address, credential, program), of: of}
 	s.SyncTime = r.plan.syncTime
-	if of.character == forgetful {
+	if of.character == forgetful || of.character.honest() && r.plan.spoolBytes > 0 {
 		s.watchFeed()
 	}
 	return s
@@ -42,7 +42,7 @@ func (s *server) config(p *simhost.Process, trust *identity.Trust) broker.Config
 	return broker.Config{
 		Loop: p.Loop, Network: p.Network, Disk: p.Disk, Log: p.Log,
 		Genesis: s.run.keys.Cluster, Trust: trust, Credential: s.credential, Notary: s.of.notary, Archive: bucket{&s.run.archives, s.credential.Member},
-		CacheBytes: s.run.plan.cacheBytes, Audit: s.run.witness.noteExecuted, Fatal: func(err error) { s.stopped(p, err) },
+		CacheBytes: s.run.plan.cacheBytes, SpoolBytes: s.run.plan.spoolBytes, Audit: s.run.witness.noteExecuted, Fatal: func(err error) { s.stopped(p, err) },
 	}
 }
 

@@ -101,6 +101,7 @@ type run struct {
 	topics    *topics
 	secrets   *secrets
 	splits    *splits
+	late      *latecomer
 	archives  archives
 	results   results
 	observer  *observer
@@ -160,6 +161,7 @@ func (r *run) drawSeed() (script func()) {
 	r.plan.drawEndings(rand.New(rand.NewPCG(0, r.result.Seed)))
 	r.planSeating()
 	r.planArchives()
+	r.planSpools()
 	r.result.Plan = r.plan.String()
 	return r.weatherStorm
 }
@@ -174,6 +176,7 @@ func (r *run) weatherStorm() {
 	r.secrets.settle()
 	r.splits.settle()
 	r.archives.settle()
+	r.late.settle()
 	r.judge()
 	r.strand()
 	r.contest()
@@ -210,6 +213,7 @@ func (r *run) build() {
 	r.addSecrets()
 	r.addSplits()
 	r.addArchives()
+	r.addLateGroup()
 	r.addReader()
 	r.addObserver()
 	r.addRegisters()

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-const slowReadsRate = 2000
+const slowReadsRate, lateBy = 2000, 10 * time.Second
 
 // slowReads has idle processors and links. Its disks are slowed as much as its load is cut, from 67,000 events a second
 // at each store, and then to half that speed, as crowded machines' were. So a store reads scattered events at under half the rate
@@ -17,9 +17,9 @@ var slowReads = site{
 
 // onlyGroupStartsLate plays scenarios/late.toml.
 func onlyGroupStartsLate(l *load, rate int) []figure {
-	const late, watched = 10 * time.Second, 12 * time.Second
+	const watched = 12 * time.Second
 	g := l.groups[0]
-	l.phase(rate, late)
+	l.phase(rate, lateBy)
 	began, backlog := l.Elapsed(), l.behind()
 	l.addWorkers(g, 12)
 	for l.Elapsed() < began+watched && l.behind() > rate/2 && !l.failed() {
@@ -35,9 +35,5 @@ func onlyGroupStartsLate(l *load, rate int) []figure {
 
 func TestALateGroupCatchesUpThoughScatteredReadsAreSlow(t *testing.T) {
 	t.Parallel()
-	for _, f := range (overload{script: onlyGroupStartsLate, rate: slowReadsRate, site: slowReads}).measure(t, 1) {
-		if !f.met() {
-			t.Error(f)
-		}
-	}
+	overload{script: onlyGroupStartsLate, rate: slowReadsRate, site: slowReads}.require(t)
 }

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+// smallSpools has disks that are slowed only as much as its load is cut. A late start leaves each store ten times
+// its spool's memory. That is 64 KiB for each lane, where a store of the full load has over ten times as much.
+func smallSpools() site {
+	s := slowReads
+	s.slowerDisks, s.spoolBytes, s.lanes, s.checkpointBytes = s.slowerDisks/2, 1<<20, 16, 1<<20
+	return s
+}
+
+func TestABacklogOfTenTimesTheSpoolsMemoryDrains(t *testing.T) {
+	t.Parallel()
+	// A spool that is lost must be read, written and read again, which only quicker disks have time for.
+	for name, c := range map[string]struct {
+		upset        func(*server)
+		quickerDisks time.Duration
+	}{
+		"undisturbed":                 {func(*server) {}, 1},
+		"after every server's death":  {func(s *server) { s.kill() }, 3},
+		"after its files are damaged": {func(s *server) { s.Disk.HarmNameless(simhost.Shifted) }, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			script := func(l *load, rate int) []figure {
+				l.After(lateBy, func() {
+					for _, s := range l.servers() {
+						c.upset(s)
+					}
+				})
+				return onlyGroupStartsLate(l, rate)
+			}
+			s := smallSpools()
+			s.slowerDisks /= c.quickerDisks
+			overload{script: script, rate: slowReadsRate, site: s}.require(t)
+		})
+	}
+}
+
+// Another program takes all the room, and all that the servers free.
+func TestSpoolsGiveWayOnFullDisksAndTheirGroupStillGetsEverything(t *testing.T) {
+	t.Parallel()
+	for _, stores := range []int{0, 2} {
+		playScript(t, stores, time.Millisecond, func(r *run) {
+			r.plan.spoolBytes, r.plan.late, r.plan.storm = 32<<10, true, time.Hour
+			r.build()
+			r.late.worker.keepDown(time.Hour)
+			if !r.runUntil(10*time.Second, func() bool { return r.late.spooler() != nil }) {
+				t.Error("no spool has a file")
+			}
+			for end := r.Elapsed() + spoolsEmptyIn; r.Elapsed() < end && !r.failed(); r.wait(time.Second / 4) {
+				for _, s := range r.servers() {
+					free, total, _ := s.Disk.Mount().Space() // a fresh mount cannot fail
+					s.Disk.SetCapacity(total - free)
+				}
+			}
+			if s := r.late.spooler(); s != nil {
+				t.Errorf("%s keeps a spool on a full disk", s.Address)
+			}
+			for _, s := range r.servers() {
+				s.Disk.SetCapacity(ampleDisk)
+			}
+			r.plan.storm = r.Elapsed()
+			r.settle()
+			r.late.settle()
+			r.judge()
+		})
+	}
+}
+
+func TestWhileGroupsKeepUpNothingIsSweptOrSpilled(t *testing.T) {
+	t.Parallel()
+	script := func(l *load, rate int) []figure {
+		// The second group never commits unless it runs.
+		l.addGroup(secondGroup, 4)
+		l.phase(rate, 2*time.Second)
+		most := map[string]float64{}
+		for range 32 {
+			l.phase(rate, time.Second/4)
+			for _, s := range l.servers() {
+				for _, g := range s.process.Loop.Measures().Snapshot().Gauges {
+					most[g.Name] = max(most[g.Name], g.Value)
+				}
+			}
+		}
+		var figures []figure
+		for _, name := range []string{"spool_swept_bytes_per_second", "spool_disk_bytes"} {
+			if value, shown := most[name]; shown {
+				figures = append(figures, atMost(name, value, 0))
+			} else {
+				t.Error("no server shows", name)
+			}
+		}
+		return figures
+	}
+	s := smallSpools()
+	s.workers = 4
+	overload{script: script, rate: slowReadsRate / 4, site: s}.require(t)
+}
