@@ -95,6 +95,16 @@ func TestACallThatNoVouchersCoverIsMadeAgainInPartsInANewEpoch(t *testing.T) {
 	}
 }
 
+func TestNoEventIsCommittedOnceItsResultsAreGivenUp(t *testing.T) {
+	c := start(t, 4, 20*time.Millisecond, addResultsTopic)
+	c.RunFor(time.Second)
+	m := c.emitter(0, 0)
+	c.Await("results wait for vouchers", time.Second, m.GiveUpAfterOneEvent)
+	if c.wantEachResultOnce(); !slices.Contains(m.losses, wire.Cause_CAUSE_RELEASE) {
+		t.Errorf("no lane was given up: they were lost by %v", m.losses)
+	}
+}
+
 func TestNoCallHasMoreRejectionsThanItsCommitCanList(t *testing.T) {
 	c := start(t, 4, time.Millisecond, addResultsTopic)
 	c.RunFor(600 * time.Millisecond)

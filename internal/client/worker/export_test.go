@@ -1,6 +1,10 @@
 package worker
 
-import "github.com/tallyway/tallylog/internal/client/fetch"
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client/fetch"
+)
 
 // LoseOutcome reports whether a batch of results was on its way. If so, the worker never hears of it again.
 func (h *Holder) LoseOutcome() bool {
@@ -17,12 +21,36 @@ func (h *Holder) VouchForOneEvent() bool {
 	if s == nil || len(s.vouching) == 0 {
 		return false
 	}
+	s.sendResults(s.vouching[0], fetch.Vouched{Short: afterOneEvent(s.vouching[0])})
+	return true
+}
+
+// GiveUpAfterOneEvent is VouchForOneEvent with sound vouchers, for results that have waited long enough.
+// The releases that follow are a second late, as they may be on their own way to the brokers.
+func (h *Holder) GiveUpAfterOneEvent() bool {
+	s := h.session
+	if s == nil || len(s.vouching) == 0 {
+		return false
+	}
+	c := new(*s.vouching[0])
+	s.vouching = []*commit{c}
+	s.fetcher.Vouch(c.spans(), func(v fetch.Vouched) {
+		for _, l := range c.lanes {
+			l.results[0].at = time.Time{}
+		}
+		s.timer.Stop()
+		s.flushDue, s.timer = true, h.Client.Loop.After(time.Second, s.tick)
+		s.sendResults(c, fetch.Vouched{Vouchers: v.Vouchers, Short: afterOneEvent(c)})
+	})
+	return true
+}
+
+func afterOneEvent(c *commit) map[uint32]uint64 {
 	short := map[uint32]uint64{}
-	for _, l := range s.vouching[0].lanes {
+	for _, l := range c.lanes {
 		short[l.Number] = l.committed + 1
 	}
-	s.sendResults(s.vouching[0], fetch.Vouched{Short: short})
-	return true
+	return short
 }
 
 // Unvouched reports whether the last commit was refused for its vouchers.
