@@ -123,6 +123,9 @@ func (c *commit) narrow(bound func(*Lane) (uint64, bool)) {
 		if to, bounded := bound(l); bounded && to < entry.Offset {
 			cut(entry, to)
 		}
+		if entry.Offset > l.done { // its results were given up since it was gathered
+			cut(entry, l.done)
+		}
 		if l.endAtCall(entry); !l.lost && entry.Offset > l.committed {
 			c.lanes, c.entries = append(c.lanes, l), append(c.entries, entry)
 		}

@@ -18,6 +18,8 @@ That kept each result once, but broke the promise that a call follows on from th
 
 A call whose `Emit` failed remains the one repeat, and its handler has been told.
 
+**A regression, which lost results.** The first form of this fix left the lane in the commit whose vouchers had fallen short. With its results gone, nothing kept that commit from dividing the call, so it passed the vouched events with no results. It raced with the release, which usually won and so fenced it. An independent tester (a model) ran a liar beside feeds that were cut at random, and 946 payments had 945 results. A commit now never passes what its lane has finished. `TestNoEventIsCommittedOnceItsResultsAreGivenUp` delays the release, and failed before. The other tests gave no vouchers, so the brokers refused that commit unnoticed. No release had this fault.
+
 **Where else it was looked for.** `consume --exec` and the settlement example use the same worker, keep no state between calls, and return every failure of `Emit`. A `Holder` cannot emit, and its stream goes back only when its caller asks. `Lane.Rewind` never goes below what is finished.
 
 **Tests.** `TestResultsWaitOutVouchersThatFallShortForAMoment` and `TestACallThatNoVouchersCoverIsMadeAgainInPartsInANewEpoch` replace `TestACallThatNoVouchersCoverIsMadeAgainInParts`, which demanded the repeat. `TestResultsThatOutgrowTheirBatchAreMadeAgain` and `TestACallWithResultsAndManyUnreadableEventsIsMadeOnce` cover the others. All four fail without the fix. Every worker of the `worker` package's rig now fails its test if it steps back. On real processes, the case above now stores 10.
