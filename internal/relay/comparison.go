@@ -34,7 +34,6 @@ type comparison struct {
 	// lead rises with each report that is better, and falls with any other. level counts those in a row that invite producers.
 	lead, level int
 	better      bool // the last report was
-	steadier    bool // and had shorter stalls
 	heard       time.Time
 	producers   int
 }
@@ -49,7 +48,7 @@ func (c *comparison) compare(m *wire.RelayReport, now time.Time) {
 		c.doubt = max(c.doubt, min(theirs-mine, 3*margin))
 	}
 	c.better = !m.Behind && own.trip > 0 && (own.behind > reportEvery/2 || mine > theirs+max(margin, c.doubt)+c.distance)
-	if c.steadier = own.stall > time.Duration(m.Stall)+leastGain; c.better {
+	if c.better {
 		c.lead = min(c.lead+1, convincing+1)
 	} else {
 		c.lead = max(c.lead-1, 0)

@@ -19,6 +19,9 @@ const (
 	reportEvery, listEvery = 250 * time.Millisecond, 5 * time.Second
 	// Each producer that moves costs a handshake. So many for each report take an eighth of a processor.
 	maxHandedOver = 64
+	// A sibling takes one step of an even share, and must then show again that it is quicker. Producers may bring
+	// backlogs, and the other relays are sending it theirs too, so more would overload it before its reports could say so.
+	stepsPerShare = 8
 	// A stall may seem shorter by probeEvery, or by a longer beat.
 	probeEvery = 8 * time.Millisecond
 	// A relay that was slow is sent no producers to even out the load for a time, which doubles if it is soon slow again.
@@ -145,7 +148,7 @@ func (ss *siblings) listen(s *sibling) {
 	}, forget)
 }
 
-// handOver sends a third of the producers to siblings that are quicker, or else a few to one that has far fewer.
+// handOver sends up to a third of the producers to siblings that are quicker, a step to each, or else a few to one that has far fewer.
 // None is given over twice an even share, which is what it must carry anyway if half of them fail.
 func (ss *siblings) handOver(sending []*producerConn) {
 	now, all := ss.loop.Now(), len(sending)
@@ -160,16 +163,17 @@ func (ss *siblings) handOver(sending []*producerConn) {
 		ss.tell(sending[i])
 		sending, to.producers, to.level = slices.Delete(sending, i, i+1), to.producers+1, 0
 	}
-	for range min((len(sending)+2)/3, maxHandedOver) {
-		slices.SortStableFunc(heard, func(a, b *sibling) int { return a.producers - b.producers })
-		i := slices.IndexFunc(heard, func(s *sibling) bool { return s.quicker() && s.producers*(len(heard)+1) < 2*all })
-		if i < 0 {
-			break
+	slices.SortStableFunc(heard, func(a, b *sibling) int { return a.producers - b.producers })
+	spared := min((len(sending)+2)/3, maxHandedOver)
+	for _, s := range heard {
+		if spared == 0 || !s.quicker() || s.producers*(len(heard)+1) >= 2*all {
+			continue
 		}
-		// Anything but stalls may be a backlog, which would overload the sibling before its reports could say so.
-		if send(heard[i]); !heard[i].steadier && heard[i].producers > ss.even*4/3 {
-			heard[i].lead = 0
+		for range min(max(ss.even/stepsPerShare, 1), spared) {
+			send(s)
+			spared--
 		}
+		s.lead = 0
 		if now.Sub(ss.restUntil) > maxRest {
 			ss.rest = 0
 		}
