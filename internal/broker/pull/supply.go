@@ -86,7 +86,7 @@ func (s *supplier) open(c transport.Conn) transport.Handler {
 	s.valve.Add(c)
 	return transport.Handler{
 		Receive: transport.Decoding(func(m *wire.Pull, _ []byte) (func(), error) {
-			s.cfg.Loop.Post(func() { s.charge(askCost * s.servers()) })
+			s.cfg.Loop.Post(func() { s.charge(askCost * s.soughtAt(m)) })
 			if m.Ahead > MaxAhead || m.Ahead > 0 && s.cfg.kind != live {
 				return nil, errBadOrder
 			} else if m.Ahead > 0 {
@@ -106,6 +106,14 @@ func (s *supplier) forget(c transport.Conn) {
 }
 
 func (s *supplier) servers() int { return max(len(s.cfg.Trust.Cluster().Stores(s.cfg.Self)), 1) }
+
+// soughtAt returns how many stores one that gets a pull may look at. Each is sent its own copy of a standing order.
+func (s *supplier) soughtAt(m *wire.Pull) int {
+	if m.Ahead > 0 {
+		return 1
+	}
+	return s.servers()
+}
 
 func (s *supplier) charge(bytes int) {
 	whole := rate.Limit(supplyRate)
