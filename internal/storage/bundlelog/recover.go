@@ -37,6 +37,8 @@ type Config struct {
 	Height uint64
 	// Fits says whether a new segment may take so much space.
 	Fits func(size int64) bool
+	// Squeezed, if set, says whether it may be smaller than MinSegment.
+	Squeezed func() bool
 }
 
 // Open reads only the frames that were written after the manifest. It changes no file.
@@ -48,7 +50,7 @@ func Open(cfg Config) (*Log, error) {
 	largest := min(max(disk.RoundUp(diskSize/fewestSegments), MinSegment), maxSegment)
 	l := &Log{excerpts: newTurns(), wholes: newTurns(), fs: cfg.FS, loose: map[batch.Ref]Place{}, remains: map[batch.Ref]Place{}, uses: map[uint64]use{}, warm: map[Place][]byte{}}
 	l.series = segment.Open(segment.Config{
-		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, KeptToGrow: keptToGrow, Shape: disk.File.Allocate, Fits: cfg.Fits,
+		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, KeptToGrow: keptToGrow, Shape: disk.File.Allocate, Fits: cfg.Fits, Squeezed: cfg.Squeezed,
 	}, cfg.Names)
 	if l.onSmallDisk() {
 		l.series.Measure()

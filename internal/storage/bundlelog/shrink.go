@@ -26,7 +26,7 @@ type pace struct {
 // Tend makes the next segment ready, so that Append need not. After a burst it gives up the
 // large segments that the burst called for, which a slow load would take days to fill.
 func (l *Log) Tend() error {
-	if err := l.carryForward(); err != nil {
+	if err := l.CarryForward(); err != nil {
 		return err
 	}
 	wasteful, known := l.releaseWasteful()
@@ -73,9 +73,9 @@ func (l *Log) leaveActive(wasteful int64) error {
 	return nil
 }
 
-// carryForward writes again some loose bundles that are all that keeps an expired segment.
+// CarryForward writes again some loose bundles that are all that keeps an expired segment.
 // A relay can leave a bundle unordered for hours, and one in each segment would fill the disk.
-func (l *Log) carryForward() error {
+func (l *Log) CarryForward() error {
 	from, refs := l.stragglers()
 	var bundles []*batch.Bundle
 	for size := 0; len(refs) > 0 && size < maxWrite; refs = refs[1:] {
@@ -100,7 +100,7 @@ func (l *Log) carryForward() error {
 	return err
 }
 
-// stragglers returns the segment that carryForward should empty, if any, and its loose bundles.
+// stragglers returns the segment that CarryForward should empty, if any, and its loose bundles.
 func (l *Log) stragglers() (number uint64, refs []batch.Ref) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

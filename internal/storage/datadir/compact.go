@@ -162,7 +162,10 @@ func (s *Store) compact() error {
 		if len(users) == 0 {
 			s.log.Vacate(c.emptying)
 			c.emptying = 0
-			return nil
+			// The few loose bundles that are left in it may need a new segment too.
+			s.compacting.Store(true)
+			defer s.compacting.Store(false)
+			return s.log.CarryForward()
 		}
 		copied, err := s.copyOut(users[0], c.emptying, budget)
 		if err = asFull(err); errors.Is(err, ErrFull) || IsAbsent(err) {
@@ -227,8 +230,11 @@ func (s *Store) copyOut(k key, segment uint64, budget int64) (copied int64, err 
 // fits reports whether a new segment may take some bytes. Compaction may borrow a quarter of the reserve, since it
 // gives back more, and a burst of bundles that are now dead may have taken all other room.
 func (s *Store) fits(size int64) bool {
-	if s.compacting.Load() && s.IsLow() {
+	if s.squeezed() {
 		size -= s.reserve.lastSeen().reserved() / 4
 	}
 	return s.reserve.spares(size)
 }
+
+// squeezed reports whether bundles are being copied out of a segment, on a disk that needs it back.
+func (s *Store) squeezed() bool { return s.compacting.Load() && s.IsLow() }

@@ -96,3 +96,28 @@ func TestPowerLossAtAnyOperationOfCompactionLosesNoHistory(t *testing.T) {
 		})
 	}
 }
+
+// No segment can go until its one small bundle is written elsewhere, and the last has lost its end to a bundle that found no room.
+func TestAFullDiskGetsBackSegmentsThatOnlySmallLooseBundlesKeep(t *testing.T) {
+	for capacity := int64(6 << 20); capacity < 10<<20; capacity += 100 << 10 {
+		d := simhost.NewDisk(1)
+		d.SetCapacity(capacity)
+		s := openStore(t, d)
+		tendStore(t, s, 20)
+		var small, large []*batch.Bundle
+		for number := uint64(0); ; number++ {
+			big := &batch.Bundle{Ref: batch.Ref{Stream: 1, Number: number}, Bytes: make([]byte, 900_000)}
+			tiny := &batch.Bundle{Ref: batch.Ref{Stream: 2, Number: number}, Bytes: []byte{byte(number)}}
+			if s.Append([]*batch.Bundle{big, tiny}) != nil {
+				break
+			}
+			small, large = append(small, tiny), append(large, big)
+		}
+		for _, b := range large {
+			s.Discard(b.Ref)
+		}
+		if tendStore(t, s, 40); s.IsLow() || len(s.Loose()) != len(small) {
+			t.Errorf("a disk of %d bytes has %d of %d small bundles, and %+v", capacity, len(s.Loose()), len(small), s.Usage())
+		}
+	}
+}

@@ -138,7 +138,7 @@ func readRestart(folder disk.FS) (*wire.StoredRestart, error) {
 // openLog is given the height of the highest chapter that the caller knows of.
 func (s *Store) openLog(names []string, manifest *wire.BundleManifest, top uint64) (err error) {
 	top = max(top, s.places.known.top())
-	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.reserve.FS, Names: names, Manifest: manifest, Height: top, Fits: s.fits})
+	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.reserve.FS, Names: names, Manifest: manifest, Height: top, Fits: s.fits, Squeezed: s.squeezed})
 	return err
 }
 

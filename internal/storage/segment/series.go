@@ -42,6 +42,8 @@ type Config struct {
 	Shape func(f disk.File, size int64) error
 	// Fits, if set, says whether a new file may take so much space.
 	Fits func(size int64) bool
+	// Squeezed, if set, says whether a new file may be smaller than MinSize, since what it is for will free more.
+	Squeezed func() bool
 }
 
 // Series is safe for concurrent use.

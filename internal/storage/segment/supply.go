@@ -98,7 +98,11 @@ func (s *Series) prepare(need int64) (Segment, error) {
 	if seg, ok := s.ready(need); ok {
 		return seg, nil
 	}
-	need = max(disk.RoundUp(need), s.cfg.MinSize)
+	least := s.cfg.MinSize
+	if s.cfg.Squeezed != nil && s.cfg.Squeezed() {
+		least = disk.Align
+	}
+	need = max(disk.RoundUp(need), least)
 	for size := s.wantedSize(); ; size = disk.RoundUp(size / 2) {
 		seg, err := s.make(need, max(size, need))
 		if err == nil {
