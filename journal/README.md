@@ -92,6 +92,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [containers](decisions/containers.md) | A voter's state has a volume of its own |
 | [simulator](decisions/simulator.md) | All code runs on loops, so that a seed replays exactly |
 | [lab](decisions/lab.md) | Two independent checkers judge real processes |
+| [backlog-instruments](decisions/backlog-instruments.md) | Simulated disks charge for reads, and spools are tiny and harmed |
 | [lab-network](decisions/lab-network.md) | The lab plays sites and slow machines on one machine |
 | [quick-ci](decisions/quick-ci.md) | CI runs its steps side by side, and clusters in made-up time |
 | [smaller-code](decisions/smaller-code.md) | What was cut, and what further cuts would cost |
