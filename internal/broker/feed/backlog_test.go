@@ -2,6 +2,7 @@ package feed
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -9,13 +10,16 @@ import (
 
 func TestOnlyAGroupThatIsLateBesideAnotherEarnsByTheDelayOfNewEvents(t *testing.T) {
 	for _, c := range []struct {
-		otherGroup         string
-		otherLate, pressed bool
-		gain               float64
-	}{{"b", false, true, leastGain}, {"b", false, false, fullGain}, {"b", true, true, fullGain}, {"a", false, true, fullGain}} {
-		r := newRig(t, Config{})
+		otherGroup                   string
+		otherLate, pressed, strained bool
+		gain                         float64
+	}{
+		{"b", false, true, false, leastGain}, {"b", false, false, false, fullGain}, {"b", true, true, true, fullGain}, {"a", false, true, true, fullGain},
+		{"b", true, true, false, mostGain}, {"a", true, true, false, mostGain}, {"a", false, false, false, fullGain},
+	} {
+		r := newRig(t, Config{Delay: func() time.Duration { return 20 * ms }})
 		f := &Feed{cfg: r.feed.cfg, lateGain: 1}
-		f.leeway.Pressed = c.pressed
+		f.leeway.Pressed, f.leeway.Strained = c.pressed, c.strained
 		owner := func(group string, member wire.MemberID) *subscription {
 			s := &subscription{lane: lane.ID{Topic: 1}, allowance: allowance{from: 1}}
 			s.consumer = &consumer{feed: f, member: member, hello: &wire.FeedHello{Group: group}, owned: []*wire.Grant{{}}, subscriptions: map[uint32]*subscription{0: s}}

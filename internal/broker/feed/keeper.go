@@ -45,8 +45,8 @@ func (k Keeper) holding(id lane.ID) spoollink.Holding {
 			h.Ranges = h.With(lane.Range{From: g.From, To: g.To})
 		}
 		for _, s := range w.owners {
-			if s.earns() && k.f.spool.Needs(id, s.next) {
-				h.Owners = append(h.Owners, spoollink.Owner{Next: s.next, Yields: s.consumer.yields})
+			if s.earns() && s.behind() && k.f.spool.Needs(id, s.next) {
+				h.Owners = append(h.Owners, s.next)
 			}
 		}
 	}

@@ -11,7 +11,7 @@ type Commits struct {
 	Topic wire.TopicID
 	// From has math.MaxUint64 for a lane that the group has finished. It leaves out events that only archives have.
 	From []uint64
-	// Idle is set while it has no worker.
+	// Idle is set while it has no worker, and so will be late with whatever comes.
 	Idle bool
 }
 

@@ -534,8 +534,8 @@ func (x *SpoolHoldings) GetRoom() int64 {
 type LaneHolding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bounds        []uint64               `protobuf:"varint,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"` // the first offset and the end of each range, in order
-	Owners        []*LateOwner           `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`
-	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"` // of the lane, as far as the home knows
+	Owners        []uint64               `protobuf:"varint,2,rep,packed,name=owners,proto3" json:"owners,omitempty"` // the next offset of each worker that owns the lane and is behind at the home
+	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`              // of the lane, as far as the home knows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,7 +577,7 @@ func (x *LaneHolding) GetBounds() []uint64 {
 	return nil
 }
 
-func (x *LaneHolding) GetOwners() []*LateOwner {
+func (x *LaneHolding) GetOwners() []uint64 {
 	if x != nil {
 		return x.Owners
 	}
@@ -591,59 +591,6 @@ func (x *LaneHolding) GetEnd() uint64 {
 	return 0
 }
 
-// LateOwner is a worker that is behind on a lane of its own at a home.
-type LateOwner struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
-	Yields        bool                   `protobuf:"varint,2,opt,name=yields,proto3" json:"yields,omitempty"` // its group must give way to one that is on time
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LateOwner) Reset() {
-	*x = LateOwner{}
-	mi := &file_spool_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LateOwner) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LateOwner) ProtoMessage() {}
-
-func (x *LateOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LateOwner.ProtoReflect.Descriptor instead.
-func (*LateOwner) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *LateOwner) GetNext() uint64 {
-	if x != nil {
-		return x.Next
-	}
-	return 0
-}
-
-func (x *LateOwner) GetYields() bool {
-	if x != nil {
-		return x.Yields
-	}
-	return false
-}
-
 // SpoolCall asks a sibling for events that it has in its spool or cache.
 type SpoolCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -655,7 +602,7 @@ type SpoolCall struct {
 
 func (x *SpoolCall) Reset() {
 	*x = SpoolCall{}
-	mi := &file_spool_proto_msgTypes[10]
+	mi := &file_spool_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +614,7 @@ func (x *SpoolCall) String() string {
 func (*SpoolCall) ProtoMessage() {}
 
 func (x *SpoolCall) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[10]
+	mi := &file_spool_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +627,7 @@ func (x *SpoolCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpoolCall.ProtoReflect.Descriptor instead.
 func (*SpoolCall) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{10}
+	return file_spool_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SpoolCall) GetStamp() *HistoryStamp {
@@ -711,7 +658,7 @@ type SpoolAsk struct {
 
 func (x *SpoolAsk) Reset() {
 	*x = SpoolAsk{}
-	mi := &file_spool_proto_msgTypes[11]
+	mi := &file_spool_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +670,7 @@ func (x *SpoolAsk) String() string {
 func (*SpoolAsk) ProtoMessage() {}
 
 func (x *SpoolAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[11]
+	mi := &file_spool_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +683,7 @@ func (x *SpoolAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpoolAsk.ProtoReflect.Descriptor instead.
 func (*SpoolAsk) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{11}
+	return file_spool_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SpoolAsk) GetTopic() uint32 {
@@ -793,7 +740,7 @@ type SpoolPiece struct {
 
 func (x *SpoolPiece) Reset() {
 	*x = SpoolPiece{}
-	mi := &file_spool_proto_msgTypes[12]
+	mi := &file_spool_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +752,7 @@ func (x *SpoolPiece) String() string {
 func (*SpoolPiece) ProtoMessage() {}
 
 func (x *SpoolPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_spool_proto_msgTypes[12]
+	mi := &file_spool_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +765,7 @@ func (x *SpoolPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpoolPiece.ProtoReflect.Descriptor instead.
 func (*SpoolPiece) Descriptor() ([]byte, []int) {
-	return file_spool_proto_rawDescGZIP(), []int{12}
+	return file_spool_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SpoolPiece) GetBefore() []byte {
@@ -884,14 +831,11 @@ const file_spool_proto_rawDesc = "" +
 	"\rSpoolHoldings\x12+\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x15.tallylog.LaneHoldingR\x05lanes\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x03R\bcapacity\x12\x12\n" +
-	"\x04room\x18\x03 \x01(\x03R\x04room\"d\n" +
+	"\x04room\x18\x03 \x01(\x03R\x04room\"O\n" +
 	"\vLaneHolding\x12\x16\n" +
-	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12+\n" +
-	"\x06owners\x18\x02 \x03(\v2\x13.tallylog.LateOwnerR\x06owners\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"7\n" +
-	"\tLateOwner\x12\x12\n" +
-	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06yields\x18\x02 \x01(\bR\x06yields\"a\n" +
+	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12\x16\n" +
+	"\x06owners\x18\x02 \x03(\x04R\x06owners\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"a\n" +
 	"\tSpoolCall\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.tallylog.HistoryStampR\x05stamp\x12&\n" +
 	"\x04asks\x18\x02 \x03(\v2\x12.tallylog.SpoolAskR\x04asks\"\x96\x01\n" +
@@ -921,7 +865,7 @@ func file_spool_proto_rawDescGZIP() []byte {
 	return file_spool_proto_rawDescData
 }
 
-var file_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_spool_proto_goTypes = []any{
 	(*HistoryStamp)(nil),  // 0: tallylog.HistoryStamp
 	(*SweepOrder)(nil),    // 1: tallylog.SweepOrder
@@ -932,31 +876,29 @@ var file_spool_proto_goTypes = []any{
 	(*SweepAnswer)(nil),   // 6: tallylog.SweepAnswer
 	(*SpoolHoldings)(nil), // 7: tallylog.SpoolHoldings
 	(*LaneHolding)(nil),   // 8: tallylog.LaneHolding
-	(*LateOwner)(nil),     // 9: tallylog.LateOwner
-	(*SpoolCall)(nil),     // 10: tallylog.SpoolCall
-	(*SpoolAsk)(nil),      // 11: tallylog.SpoolAsk
-	(*SpoolPiece)(nil),    // 12: tallylog.SpoolPiece
-	(*LaneList)(nil),      // 13: tallylog.LaneList
-	(*EventRows)(nil),     // 14: tallylog.EventRows
+	(*SpoolCall)(nil),     // 9: tallylog.SpoolCall
+	(*SpoolAsk)(nil),      // 10: tallylog.SpoolAsk
+	(*SpoolPiece)(nil),    // 11: tallylog.SpoolPiece
+	(*LaneList)(nil),      // 12: tallylog.LaneList
+	(*EventRows)(nil),     // 13: tallylog.EventRows
 }
 var file_spool_proto_depIdxs = []int32{
 	0,  // 0: tallylog.SweepOrder.stamp:type_name -> tallylog.HistoryStamp
 	2,  // 1: tallylog.SweepOrder.survey:type_name -> tallylog.SweepSurvey
 	4,  // 2: tallylog.SweepOrder.step:type_name -> tallylog.SweepStep
 	3,  // 3: tallylog.SweepSurvey.needs:type_name -> tallylog.TopicNeeds
-	13, // 4: tallylog.SweepSurvey.late:type_name -> tallylog.LaneList
+	12, // 4: tallylog.SweepSurvey.late:type_name -> tallylog.LaneList
 	5,  // 5: tallylog.SweepStep.runs:type_name -> tallylog.SweptRun
-	14, // 6: tallylog.SweepStep.rows:type_name -> tallylog.EventRows
+	13, // 6: tallylog.SweepStep.rows:type_name -> tallylog.EventRows
 	7,  // 7: tallylog.SweepAnswer.holdings:type_name -> tallylog.SpoolHoldings
 	8,  // 8: tallylog.SpoolHoldings.lanes:type_name -> tallylog.LaneHolding
-	9,  // 9: tallylog.LaneHolding.owners:type_name -> tallylog.LateOwner
-	0,  // 10: tallylog.SpoolCall.stamp:type_name -> tallylog.HistoryStamp
-	11, // 11: tallylog.SpoolCall.asks:type_name -> tallylog.SpoolAsk
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	0,  // 9: tallylog.SpoolCall.stamp:type_name -> tallylog.HistoryStamp
+	10, // 10: tallylog.SpoolCall.asks:type_name -> tallylog.SpoolAsk
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_spool_proto_init() }
@@ -971,7 +913,7 @@ func file_spool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spool_proto_rawDesc), len(file_spool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

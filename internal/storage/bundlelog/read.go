@@ -28,6 +28,11 @@ func (l *Log) ReadAt(ref batch.Ref, p Place) ([]byte, error) {
 	if l.Find(ref) != p { // a block may be waiting for a loose one
 		defer l.wholes.forHistory(int64(p.Size))()
 	}
+	return l.ReadNow(ref, p)
+}
+
+// ReadNow is ReadAt for a caller that bounds its own reads, and that consumers wait for. It takes no turn.
+func (l *Log) ReadNow(ref batch.Ref, p Place) ([]byte, error) {
 	bundle, err := l.read(p, func(stored batch.Ref) bool { return stored == ref })
 	if errors.Is(err, disk.ErrDamaged) && l.Find(ref) == p {
 		l.Discard(ref)

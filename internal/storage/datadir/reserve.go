@@ -146,6 +146,7 @@ func (r *reserve) tend(votes, bundles int64) error {
 func (s *Dir) Tend() error {
 	s.reserve.topics.Store(int64(min(len(s.latest().floors.GetTopics()), identity.MaxTopics)))
 	s.reserve.extracts.Store(s.extractsToCome())
+	s.Bundles.shared.tend()
 	err := errors.Join(s.Bundles.writeLabel(), s.Votes.Tend(), s.Bundles.compact(), s.Bundles.log.Tend(), s.proveWithheld())
 	if s.IsLow() {
 		_, shedErr := s.Votes.Shed()
@@ -157,6 +158,7 @@ func (s *Dir) Tend() error {
 
 // Tend is like that of a Dir.
 func (s *Store) Tend() error {
+	s.shared.tend()
 	return errors.Join(s.writeLabel(), s.unfileAhead(), s.compact(), s.log.Tend(), s.keepReserve(0))
 }
 

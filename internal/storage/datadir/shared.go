@@ -2,19 +2,23 @@ package datadir
 
 import (
 	"sync"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
-// sharedBytes is several times what a sweep has under way at one store.
-const sharedBytes = 32 << 20
+// sharedBytes is a few times what a sweep has under way at one store.
+const sharedBytes = 64 << 20
+
+const idleTends = int(10 * time.Second / TendPeriod)
 
 // sharedBundles reads a bundle once for all the homes that each want their lanes of it. That is one request to
 // the disk, past the page cache, where each event would be a system call.
 type sharedBundles struct {
 	mu     sync.Mutex
 	recent *cache[batch.Ref, *sharedBundle]
+	idle   int // tends since the last read
 }
 
 type sharedBundle struct {
@@ -39,6 +43,7 @@ func (c *sharedBundles) entry(s *Store, n payloads.Name) *sharedBundle {
 	if c.recent == nil {
 		c.recent = newCache[batch.Ref, *sharedBundle](sharedBytes)
 	}
+	c.idle = 0
 	b, found := c.recent.Get(n.Ref)
 	if !found {
 		b = newSharedBundle(s, n)
@@ -47,7 +52,16 @@ func (c *sharedBundles) entry(s *Store, n payloads.Name) *sharedBundle {
 	return b
 }
 
+// tend frees the memory once a sweep has ended.
+func (c *sharedBundles) tend() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.idle++; c.idle == idleTends && c.recent != nil {
+		c.recent.Purge()
+	}
+}
+
 // newSharedBundle is apart from entry, so that a name moves to the heap only once for each bundle.
 func newSharedBundle(s *Store, n payloads.Name) *sharedBundle {
-	return &sharedBundle{int(n.Size), sync.OnceValues(func() ([]byte, error) { return s.ReadBundle(n) })}
+	return &sharedBundle{int(n.Size), sync.OnceValues(func() ([]byte, error) { return s.readBundleBy(s.log.ReadNow, n) })}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/storage/bundlelog"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
@@ -61,6 +62,10 @@ func (f *finder) inChapter(c payloads.Chapter, index int, size uint32) location 
 // ReadBundle returns one checked bundle, or ErrMissing or ErrDamaged. A name needs only its ref
 // if the bundle is loose, in the newest chapter that was filed since the start, or in one that its voter has forgotten.
 func (s *Store) ReadBundle(n payloads.Name) ([]byte, error) {
+	return s.readBundleBy(s.log.ReadLoose, n)
+}
+
+func (s *Store) readBundleBy(read func(batch.Ref, bundlelog.Place) ([]byte, error), n payloads.Name) ([]byte, error) {
 	var tried location
 	for failure := ErrMissing; ; {
 		f := finder{Store: s}
@@ -74,7 +79,7 @@ func (s *Store) ReadBundle(n payloads.Name) ([]byte, error) {
 		if !at.Exists() || at == tried || s.places.isLost(at.chapter, at.index, at.Place) {
 			return nil, cmp.Or(f.err, failure)
 		}
-		bundle, err := s.log.ReadLoose(n.Ref, at.Place)
+		bundle, err := read(n.Ref, at.Place)
 		if !IsAbsent(err) {
 			return bundle, err
 		}

@@ -37,7 +37,7 @@ func TestOrdersAndAnswersComeAsTheyWereSent(t *testing.T) {
 	if survey, err := SurveyIn(sent.Order()); err != nil || !reflect.DeepEqual(survey, sent) {
 		t.Errorf("the survey came as %+v: %v", survey, err)
 	}
-	held := Holdings{[]Holding{{lane.Ranges{{From: 0, To: 4}, {From: 6, To: 7}}, []Owner{{3, true}}, 9}}, 100, 40}
+	held := Holdings{[]Holding{{lane.Ranges{{From: 0, To: 4}, {From: 6, To: 7}}, []uint64{3}, 9}}, 100, 40}
 	if err := wire.Decode(wire.Marshal(held.Answer()), answer); err != nil || !reflect.DeepEqual(HoldingsIn(answer), held) {
 		t.Errorf("the holdings came as %+v: %v", HoldingsIn(answer), err)
 	}

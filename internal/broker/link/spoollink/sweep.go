@@ -37,14 +37,8 @@ type Holdings struct {
 // Holding is what a keeper has of a lane, in its spool or its cache, or is gathering.
 type Holding struct {
 	lane.Ranges
-	Owners []Owner
-	End    uint64 // of the lane, as far as it knows
-}
-
-// Owner is a worker that is behind on a lane of its own at a keeper.
-type Owner struct {
-	Next   uint64
-	Yields bool // its group must give way to one that is on time
+	Owners []uint64 // the next offset of each that is behind there
+	End    uint64   // of the lane, as far as it knows
 }
 
 // Step is late events of consecutive bundles. Only the last row of each stretch need have its running hash.
@@ -80,10 +74,7 @@ func SurveyIn(m *wire.SweepOrder) (*Survey, error) {
 func (h *Holdings) Answer() *wire.SweepAnswer {
 	m := &wire.SpoolHoldings{Capacity: h.Capacity, Room: h.Room}
 	for _, held := range h.Lanes {
-		one := &wire.LaneHolding{End: held.End}
-		for _, o := range held.Owners {
-			one.Owners = append(one.Owners, &wire.LateOwner{Next: o.Next, Yields: o.Yields})
-		}
+		one := &wire.LaneHolding{Owners: held.Owners, End: held.End}
 		for _, r := range held.Ranges {
 			one.Bounds = append(one.Bounds, r.From, r.To)
 		}
@@ -96,10 +87,7 @@ func (h *Holdings) Answer() *wire.SweepAnswer {
 func HoldingsIn(m *wire.SweepAnswer) Holdings {
 	h := Holdings{Capacity: m.Holdings.GetCapacity(), Room: m.Holdings.GetRoom()}
 	for _, one := range m.Holdings.GetLanes() {
-		held := Holding{End: one.End}
-		for _, o := range one.Owners {
-			held.Owners = append(held.Owners, Owner{o.Next, o.Yields})
-		}
+		held := Holding{Owners: one.Owners, End: one.End}
 		for b := one.Bounds; len(b) >= 2; b = b[2:] {
 			held.Ranges = held.With(lane.Range{From: b[0], To: b[1]})
 		}

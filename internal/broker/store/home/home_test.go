@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/link/homelink"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
@@ -399,5 +400,22 @@ func TestAVoterAnswersOnlyItsOwnMembersKey(t *testing.T) {
 		if r.RunFor(wait); !closed {
 			t.Errorf("%s is open to another member", ch.Name)
 		}
+	}
+}
+
+func TestALaneThatIsKeptIsGatheredOnceWhereverItsOwnerIs(t *testing.T) {
+	r := newRig(t)
+	kept := []lane.ID{{Topic: identitytest.TopicID}, {Topic: identitytest.TopicID, Number: 1}}
+	r.voter.Keep(kept)
+	r.append(100, 0, 1, 2)
+	r.RunFor(wait)
+	if a, b := r.homes[0], r.homes[1]; a.live != 1 || b.live != 1 {
+		t.Errorf("with no owner, the homes gathered %d events and %d", a.live, b.live)
+	}
+	r.dial(r.join(), r.homes[1], 0, 1)
+	r.append(100, 0, 1, 2)
+	r.RunFor(wait)
+	if a, b := r.homes[0], r.homes[1]; a.live != 1 || !slices.Equal(b.expected, kept) {
+		t.Errorf("the owner's home expects %v, and the other has gathered %d events", b.expected, a.live)
 	}
 }

@@ -14,19 +14,18 @@ import (
 	"github.com/tallyway/tallylog/internal/storage/spool"
 )
 
-// The sweep goes ahead of owners by one part in leadParts of the spools, and as much again for the passage in hand.
+// The sweep goes ahead of the groups by one part in leadParts of the spools, and as much again for the passage in hand.
 const leadParts = 8
 
 // rank is how soon some events are wanted.
 type rank int
 
 const (
-	// urgent events are those of owners that this member is feeding. Each has to reach its home anyway.
+	// urgent events are those that even a lane's leading group is late with. Its owners may turn to any member, and
+	// one that had to read a lone lane from its bundles would keep them waiting. So every member has them all.
 	urgent rank = iota
-	// The rest go only as fast as leaves new events undelayed. They are those of a late group beside one that
-	// is on time, and then those of a group with no worker, which may come to any member.
+	// yielding events are those that an owner here needs, behind that group. They keep to that owner's pace.
 	yielding
-	idle
 	ranks
 )
 
@@ -36,69 +35,94 @@ type want struct {
 	from uint64
 }
 
+// standing is a group's in one lane.
+type standing struct {
+	from          uint64
+	working, late bool
+}
+
+// leads puts a group that has workers before one that has none, and then the one that is further on.
+func (s standing) leads(other standing) bool {
+	if s.working != other.working {
+		return s.working
+	}
+	return s.from >= other.from
+}
+
 // survey is what the groups need of the late events, and what the spools have of them.
 type survey struct {
 	spoollink.Survey
-	number uint64
-	wants  [ranks][]want
+	number  uint64
+	wants   [ranks][]want
+	leaders lane.Table[standing]
+	// kept is the urgent lanes, in order.
+	kept []lane.ID
 
 	keepers        []*keeper // that have a spool
 	held           lane.Table[lane.Ranges]
 	ends           lane.Table[uint64] // of the late lanes. A keeper may yet gather what lies beyond
-	awaitedAt      lane.Table[int]    // an index of keepers, plus 1
+	ownedAt        lane.Table[int]    // an index of keepers, plus 1
 	capacity, room int64
 }
 
 // newSurvey takes the lanes as they are, and as they were when the events that are now late had come.
 func newSurvey(stamp spoollink.Stamp, groups []group.Commits, lanes, before *state.LaneView) *survey {
-	v := &survey{Survey: spoollink.Survey{Stamp: stamp, Needs: lane.Table[uint64]{}}, ends: lane.Table[uint64]{}}
+	v := &survey{Survey: spoollink.Survey{Stamp: stamp, Needs: lane.Table[uint64]{}}, ends: lane.Table[uint64]{}, leaders: lane.Table[standing]{}}
 	for _, g := range groups {
 		needs := v.Needs[g.Topic]
 		for number, from := range g.From {
 			if number == len(needs) {
 				needs = append(needs, math.MaxUint64)
 			}
-			id := lane.ID{Topic: g.Topic, Number: uint32(number)}
-			idling := g.Idle && from < lanes.End(id)
-			if idling {
-				v.wants[idle] = append(v.wants[idle], want{id, from})
+			if needs[number] = min(needs[number], from); from == math.MaxUint64 {
+				continue
 			}
-			if (idling || from < before.End(id)) && v.ends.Get(id) == 0 {
+			id := lane.ID{Topic: g.Topic, Number: uint32(number)}
+			s := standing{from: from, working: !g.Idle, late: g.Idle || from < before.End(id)}
+			if s.leads(v.leaders.Get(id)) {
+				v.leaders.Set(id, s)
+			}
+			if s.late {
 				v.Late = append(v.Late, id)
 				v.ends.Set(id, lanes.End(id))
 			}
-			needs[number] = min(needs[number], from)
 		}
 		v.Needs[g.Topic] = needs
+	}
+	slices.SortFunc(v.Late, lane.ID.Compare)
+	v.Late = slices.Compact(v.Late)
+	for _, id := range v.Late {
+		if s := v.leaders.Get(id); s.late {
+			v.kept, v.wants[urgent] = append(v.kept, id), append(v.wants[urgent], want{id, s.from})
+		}
 	}
 	return v
 }
 
 func (v *survey) take(keepers []*keeper, answers []spoollink.Holdings) {
-	v.held, v.awaitedAt = lane.Table[lane.Ranges]{}, lane.Table[int]{}
+	v.held, v.ownedAt = lane.Table[lane.Ranges]{}, lane.Table[int]{}
 	for i, h := range answers {
 		if h.Capacity <= 0 || len(h.Lanes) != len(v.Late) {
 			continue
 		}
 		v.keepers, v.capacity, v.room = append(v.keepers, keepers[i]), v.capacity+h.Capacity, v.room+h.Room
 		for j, id := range v.Late {
-			v.ends.Set(id, min(v.ends.Get(id), h.Lanes[j].End))
-			for _, r := range h.Lanes[j].Ranges {
+			one := &h.Lanes[j]
+			v.ends.Set(id, min(v.ends.Get(id), one.End))
+			for _, r := range one.Ranges {
 				v.hold(id, r)
 			}
-			for _, o := range h.Lanes[j].Owners {
-				r := urgent
-				if o.Yields {
-					r = yielding
-				}
-				if o.Next < v.ends.Get(id) {
-					v.wants[r] = append(v.wants[r], want{id, o.Next})
-					v.awaitedAt.Set(id, len(v.keepers))
+			for _, next := range one.Owners {
+				if v.ownedAt.Set(id, len(v.keepers)); next < v.leaders.Get(id).from {
+					v.wants[yielding] = append(v.wants[yielding], want{id, next})
 				}
 			}
 		}
 	}
 }
+
+// hasSpare reports whether the spools take new events.
+func (v *survey) hasSpare() bool { return 2*v.room > v.capacity }
 
 func (v *survey) hold(id lane.ID, r lane.Range) { v.held.Set(id, v.held.Get(id).With(r)) }
 
@@ -108,7 +132,7 @@ func (v *survey) holeFrom(id lane.ID, from uint64) lane.Range {
 
 // keeperOf returns an index of keepers. Events that go to their owner's home cross no link again.
 func (v *survey) keeperOf(id lane.ID) int {
-	return cmp.Or(v.awaitedAt.Get(id), 1+int(id.Number)%len(v.keepers)) - 1
+	return cmp.Or(v.ownedAt.Get(id), 1+int(id.Number)%len(v.keepers)) - 1
 }
 
 // hole is the first late events from a want on that no spool has.
@@ -120,12 +144,8 @@ type hole struct {
 
 // holes returns those of one rank, in order and apart.
 func (v *survey) holes(r rank, eventBytes map[wire.TopicID]float64) (holes []hole) {
-	// As with new events, half of the room stays for those that owners are waiting for.
-	if v.room <= 0 || r == idle && 2*v.room <= v.capacity {
-		return nil
-	}
 	for _, w := range v.wants[r] {
-		if h := v.holeFrom(w.lane, w.from); !h.Empty() {
+		if h := v.holeFrom(w.lane, w.from); !h.Empty() && v.room > 0 {
 			holes = append(holes, hole{w.lane, h, float64(h.From-w.from) * eventBytes[w.lane.Topic]})
 		}
 	}
@@ -140,12 +160,23 @@ func (v *survey) holes(r rank, eventBytes map[wire.TopicID]float64) (holes []hol
 	return slices.DeleteFunc(holes, hole.Empty)
 }
 
-// lead returns how many bytes the sweep may go ahead of each want of a rank, on average.
-func (v *survey) lead(r rank) float64 {
-	if r == idle {
-		return math.Inf(1)
-	}
+// lead returns how many bytes the sweep may go ahead of each want, on average.
+func (v *survey) lead() float64 {
 	return float64(v.capacity) / leadParts / float64(len(v.wants[urgent])+len(v.wants[yielding]))
+}
+
+// taken returns about the bytes that yielding owners have been sent since an earlier survey, on the lanes that have holes.
+func (v *survey) taken(earlier *survey, eventBytes map[wire.TopicID]float64) (bytes float64) {
+	from := lane.Table[uint64]{}
+	for _, w := range earlier.wants[yielding] {
+		from.Set(w.lane, w.from+1)
+	}
+	for _, w := range v.wants[yielding] {
+		if was := from.Get(w.lane); was > 0 && was <= w.from && !v.holeFrom(w.lane, w.from).Empty() {
+			bytes += float64(w.from+1-was) * eventBytes[w.lane.Topic]
+		}
+	}
+	return bytes
 }
 
 func spooledSize(rows []payloads.Row) (bytes int) {

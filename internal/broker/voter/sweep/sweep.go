@@ -3,7 +3,7 @@
 //
 // It is the same after a restart, a jump or a spool's loss as for a group that has stopped, since it
 // remembers nothing but what the spools last said. While groups keep up, no event is late and it moves none.
-// It waits for no consumer, and none waits for it.
+// It also says which lanes are so late that their new events are to be gathered for the spools.
 package sweep
 
 import (
@@ -16,7 +16,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
@@ -26,10 +25,10 @@ import (
 const (
 	// An event is late once so many surveys have followed the first that it came before. Workers commit more often than that.
 	lateAfter = 2
-	// A step has about stepBytes for each keeper, and none has over windowBytes under way.
-	stepBytes, windowBytes = 1 << 20, 8 << 20
-	// What is not urgent goes at one part in loadParts of the load or more, and at leastRate bytes a second, in steps for about pacedStep.
-	loadParts, leastRate, pacedStep = 8, 256 << 10, 20 * time.Millisecond
+	// A step has about stepBytes for each keeper, and none has over windowBytes under way. On crowded machines a step takes 100 ms.
+	stepBytes, windowBytes = 1 << 20, 16 << 20
+	// Yielding events go at paceGain times what their owners take, and at least leastRate bytes a second, in steps for about pacedStep.
+	paceGain, leastRate, pacedStep = 2, 4 << 20, 20 * time.Millisecond
 	// What was sent counts as held for between one and two of these, by when a survey shows whether it is.
 	// So events that cannot be read hold up no others.
 	retryAfter = 4 * time.Second
@@ -46,8 +45,8 @@ type Config struct {
 	History *datadir.History
 	// Own is the voter's feed. Homes are keepers too, while they are connected.
 	Own spoollink.Keeper
-	// Delay is how long new events take, or 0 if none are coming.
-	Delay func() time.Duration
+	// Keep is told, after each survey, the lanes whose new events are to be gathered though no owner wants them. They are in order.
+	Keep func([]lane.ID)
 }
 
 // Sweep is one voter's. Its exported methods are safe from any loop.
@@ -57,7 +56,6 @@ type Sweep struct {
 	keepers []*keeper
 	stamp   spoollink.Stamp
 	views   []*state.LaneView // of the latest surveys, oldest first
-	figures *state.Figures    // the latest
 	surveys uint64
 	known   *survey // the latest that all have answered
 
@@ -67,7 +65,7 @@ type Sweep struct {
 
 	passage *passage
 	turn    uint64
-	pace    fair.Pace
+	rate    float64     // of yielding events, in bytes a second
 	paced   *loop.Alarm // is set until a passage that is not urgent may go on
 	busy    bool        // with the disk
 	resting bool        // until the next survey
@@ -81,7 +79,7 @@ type keeper struct {
 // New answers homes. It does nothing until StartServing.
 func New(cfg Config) *Sweep {
 	s := &Sweep{cfg: cfg, keepers: []*keeper{{Keeper: cfg.Own}}, eventBytes: map[wire.TopicID]float64{}}
-	s.pace, s.paced = fair.Pace{Delay: cfg.Delay, Least: leastRate}, loop.NewAlarm(cfg.Loop, s.advance)
+	s.rate, s.paced = leastRate, loop.NewAlarm(cfg.Loop, s.advance)
 	s.forgetSent()
 	cfg.Network.Serve(cfg.Loop, spoollink.Channel, pass.Siblings(cfg.Trust, cfg.Self, s.accept))
 	return s
@@ -103,19 +101,10 @@ func (s *Sweep) Executed(e *state.Executed) {
 		if s.views = append(s.views, e.Lanes); len(s.views) > lateAfter+1 {
 			s.views = slices.Delete(s.views, 0, 1)
 		}
-		s.noteLoad(e.Figures)
 		if s.serving {
 			s.ask(newSurvey(s.stamp, e.Figures.Commits, e.Lanes, s.views[0]))
 		}
 	})
-}
-
-// noteLoad has the pace start from a part of the load, so that it takes as long to reach any.
-func (s *Sweep) noteLoad(now *state.Figures) {
-	if last := s.figures; last != nil && now.Time > last.Time && now.Bytes >= last.Bytes {
-		s.pace.Least = max(float64(now.Bytes-last.Bytes)/time.Duration(now.Time-last.Time).Seconds()/loadParts, leastRate)
-	}
-	s.figures = now
 }
 
 func (s *Sweep) forgetSent() {
@@ -148,8 +137,16 @@ func (s *Sweep) adopt(v *survey) {
 			v.hold(id, r)
 		}
 	}
-	if s.known, s.resting = v, false; s.passage != nil && s.passage.rank != urgent && len(v.wants[urgent]) > 0 {
+	if s.known != nil {
+		s.rate = max(paceGain*v.taken(s.known, s.eventBytes), leastRate) // a survey is about a second
+	}
+	if s.known, s.resting = v, false; s.passage != nil && s.passage.rank != urgent && len(v.holes(urgent, s.eventBytes)) > 0 {
 		s.passage = nil
+	}
+	if v.hasSpare() {
+		s.cfg.Keep(v.kept)
+	} else {
+		s.cfg.Keep(nil)
 	}
 	s.advance()
 }
@@ -186,7 +183,7 @@ func (s *Sweep) plan(r rank) {
 	r--
 	var p *passage
 	var unreadable []hole
-	lead, turn := v.lead(r), s.turn
+	lead, turn := v.lead(), s.turn
 	s.turn++
 	s.onDisk(func() { p, unreadable = open(s.cfg.History, holes, lead, turn) }, func() {
 		if s.pass(unreadable); p != nil {
@@ -200,7 +197,7 @@ func (s *Sweep) plan(r rank) {
 func (s *Sweep) step(p *passage) {
 	bytes := min(int64(stepBytes*len(s.known.keepers)), p.budget)
 	if p.rank != urgent {
-		bytes = min(bytes, int64(min(s.pace.Rate(s.cfg.Loop.Now(), 0)*pacedStep.Seconds(), float64(bytes))))
+		bytes = min(bytes, int64(s.rate*pacedStep.Seconds()))
 	}
 	var stretches []payloads.Stretch
 	var err error
@@ -209,14 +206,12 @@ func (s *Sweep) step(p *passage) {
 			s.pass(p.ranges)
 			return
 		}
-		dealt := s.deal(stretches, p.rank)
+		dealt := s.deal(stretches)
 		if p.budget -= int64(dealt); p.budget <= 0 {
 			s.passage = nil
 		}
 		if p.rank != urgent {
-			if wait := time.Duration(float64(dealt) / s.pace.Rate(s.cfg.Loop.Now(), dealt) * float64(time.Second)); wait > 0 {
-				s.paced.Within(wait)
-			}
+			s.paced.Within(time.Duration(float64(dealt) / s.rate * float64(time.Second)))
 		}
 	})
 }
@@ -242,7 +237,7 @@ func (s *Sweep) pass(ranges []hole) {
 }
 
 // deal sends each keeper its part of a step, and returns the bytes that they will take.
-func (s *Sweep) deal(stretches []payloads.Stretch, r rank) (total int) {
+func (s *Sweep) deal(stretches []payloads.Stretch) (total int) {
 	v := s.known
 	if len(v.keepers) == 0 {
 		return 0
@@ -253,7 +248,7 @@ func (s *Sweep) deal(stretches []payloads.Stretch, r rank) (total int) {
 		steps[i].Stretches, bytes[i], total = append(steps[i].Stretches, one), bytes[i]+size, total+size
 		s.noteSent(one.Lane, one.Range())
 		next := v.holeFrom(one.Lane, one.Range().To)
-		steps[i].More = append(steps[i].More, r != idle && !next.Empty() && next.From == one.Range().To)
+		steps[i].More = append(steps[i].More, !next.Empty() && next.From == one.Range().To)
 		mean := s.eventBytes[one.Lane.Topic]
 		s.eventBytes[one.Lane.Topic] = mean + (float64(size)/float64(len(one.Rows))-mean)/meanOver
 	}

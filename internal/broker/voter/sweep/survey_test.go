@@ -1,0 +1,70 @@
+package sweep
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+)
+
+func TestWhatIsSweptFollowsFromTheGroupsAndTheSpools(t *testing.T) {
+	// The lane has 20 events, of which 10 are old enough to be late.
+	log := statetest.New(identitytest.New(4, 1).Cheap())
+	var lanes *state.LaneView
+	log.Executed = func(_ *control.Decided, o *state.Outcome) { lanes = o.Lanes }
+	log.Append(slices.Repeat([]lane.Fields{statetest.Event(0, "old")}, 10)...)
+	before := lanes
+	log.Append(slices.Repeat([]lane.Fields{statetest.Event(0, "new")}, 10)...)
+
+	working := func(from uint64) group.Commits { return group.Commits{Topic: 1, From: []uint64{from}} }
+	idle := func(from uint64) group.Commits { return group.Commits{Topic: 1, From: []uint64{from}, Idle: true} }
+	type holding = spoollink.Holding
+	for name, c := range map[string]struct {
+		groups           []group.Commits
+		first, second    holding
+		kept             bool
+		urgent, yielding lane.Ranges
+	}{
+		"a group is on time":         {groups: []group.Commits{working(10)}},
+		"a group has finished":       {groups: []group.Commits{idle(math.MaxUint64)}},
+		"a group is late":            {groups: []group.Commits{working(4)}, kept: true, urgent: lane.Ranges{{From: 4, To: 20}}},
+		"a group has no worker":      {groups: []group.Commits{idle(20)}, kept: true},
+		"it is beside one on time":   {groups: []group.Commits{idle(0), working(12)}},
+		"it is beside one that lags": {groups: []group.Commits{idle(0), working(6), idle(18)}, kept: true, urgent: lane.Ranges{{From: 6, To: 20}}},
+		"an owner here is behind one on time": {
+			groups: []group.Commits{working(0), working(12)}, second: holding{Owners: []uint64{3}}, yielding: lane.Ranges{{From: 3, To: 20}},
+		},
+		"spools have some": {
+			groups: []group.Commits{working(4)}, kept: true, urgent: lane.Ranges{{From: 9, To: 15}},
+			first: holding{Ranges: lane.Ranges{{From: 0, To: 6}, {From: 15, To: 20}}}, second: holding{Ranges: lane.Ranges{{From: 6, To: 9}}},
+		},
+		"a home has yet to hear of the last": {groups: []group.Commits{working(4)}, second: holding{End: 17}, kept: true, urgent: lane.Ranges{{From: 4, To: 17}}},
+	} {
+		v := newSurvey(spoollink.Stamp{}, c.groups, lanes, before)
+		var answers []spoollink.Holdings
+		for _, h := range []holding{c.first, c.second} {
+			if h.End == 0 {
+				h.End = 20
+			}
+			answers = append(answers, spoollink.Holdings{Lanes: []holding{h}[:len(v.Late)], Capacity: 1, Room: 1})
+		}
+		v.take([]*keeper{{}, {}}, answers)
+		var holes [ranks]lane.Ranges
+		for r := range ranks {
+			for _, h := range v.holes(r, nil) {
+				holes[r] = append(holes[r], h.Range)
+			}
+		}
+		if len(v.kept) > 0 != c.kept || !reflect.DeepEqual(holes, [ranks]lane.Ranges{c.urgent, c.yielding}) {
+			t.Errorf("%s: %v are kept, and the holes are %v", name, v.kept, holes)
+		}
+	}
+}
