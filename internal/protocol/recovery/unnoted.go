@@ -1,24 +1,14 @@
 package recovery
 
-import (
-	"slices"
-	"time"
-
-	"github.com/tallyway/tallylog/internal/format/wire"
-)
-
-// MayLoseRevocations names the members that must repeat what they revoked in any blocks that the plan gives up.
-// A signature with none may be from another folder than the one that has the notes, and a full one may lack older ones.
-func (p *Plan) MayLoseRevocations(now time.Time) []string {
-	names, signatures := []string{}, p.Signed(now).GetSignatures()
+// MayLoseRevocations names the members that must check what they revoked in any blocks that the plan gives up.
+// Those that signed are among them, since no signature shows that its folder has noted all of its member's.
+func (p *Plan) MayLoseRevocations() []string {
+	names := []string{}
 	if _, traced := p.Traces(); !p.Statement.GetGiveUp() && traced == 0 && p.LiarsToLose() > p.Cluster.Faulty() {
 		return names
 	}
 	for id := range p.Cluster.Members() {
-		noted := func(s *wire.RecoverySignature) bool {
-			return wire.MemberID(s.Member) == id && len(s.Revoked) > 0 && len(s.Revoked) < maxRevokedBytes
-		}
-		if !p.Cluster.Gone(id) && !slices.ContainsFunc(signatures, noted) {
+		if !p.Cluster.Gone(id) {
 			names = append(names, p.Cluster.Member(id).GetName())
 		}
 	}

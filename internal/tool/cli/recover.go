@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -127,10 +126,10 @@ func (a *app) recoverApply() *cobra.Command {
 			}
 			era, unheard, err := operator.ApplyRecovery(ctx, c, plan)
 			noteUnheard("did not take the plan", unheard)
-			unrevoked := plan.MayLoseRevocations(time.Now())
+			unrevoked := plan.MayLoseRevocations()
 			if len(unrevoked) > 0 && (err == nil || errors.Is(err, tallylog.ErrUnknown)) {
-				note("Any revocations in lost blocks are lost too for these members, which did not sign from a folder that notes them all: %s. "+
-					"Before producers start, each must run tallylog cert list, and revoke again what that does not show as revoked.", strings.Join(unrevoked, ", "))
+				note("Any revocation in lost blocks is lost too, unless it was made from a folder that signed the plan. "+
+					"Before producers start, each of these members must run tallylog cert list, and revoke again what that does not show as revoked: %s.", strings.Join(unrevoked, ", "))
 			}
 			if errors.Is(err, tallylog.ErrUnknown) {
 				note("%s", anyNewcomer)

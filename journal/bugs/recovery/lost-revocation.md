@@ -14,7 +14,7 @@ This is row D21 of the list of known faults.
 
 **Cost.** Each number that is kept in this way adds 18 bytes to every proof of that era.
 
-**What is left.** A participant, and a member that does not sign, must repeat its lost revocations. That is [a limit](../../decisions/limits.md#a-second-list), which `TestARecoveryKeepsARevocationThatNoSignerHasNoted` shows. `recover apply` said nothing of it, and now names every member whose signature had no notes, or as many as fit. It cannot tell one that revoked nothing from one that signed in another folder, so it names both. The script `recover-revoked-reader` shows that.
+**What is left.** A participant, and a member that does not sign, must repeat its lost revocations. That is [a limit](../../decisions/limits.md#a-second-list), which `TestARecoveryKeepsARevocationThatNoSignerHasNoted` shows. `recover apply` said nothing of it, and now names every member whenever blocks may be lost. At first it left out those whose signatures had notes. An independent tester (a model) revoked one key from the member's folder and another from a second machine. The member went unnamed, and the second key appended again. No signature shows that its notes are all, so that guess was deleted. The script `recover-revoked-elsewhere` failed before.
 
 ## The revoked reader's keys
 
