@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/console"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
@@ -157,6 +158,23 @@ func TestARelayThatIsCutOffFromTheBrokersIsAProblem(t *testing.T) {
 	const cause = "says: it reaches too few brokers"
 	w.eventually("status", cause, func() string { return fmt.Sprint(relayProblems(w.t.Context(), w.client)) })
 	w.eventually("the doctor", cause, func() string { return fmt.Sprint(examineRelays(w.t.Context(), w.client)) })
+}
+
+// The cluster forgets a relay once it has closed its stream.
+func TestARelayThatStaysCutOffStaysAProblem(t *testing.T) {
+	known.Bug(t)
+	w := startWatched(t)
+	w.startRelay()
+	w.eventually("its probe", `"ready":true`, func() string { return w.get(relayOf0, "/ready") })
+	w.cut([]int{relayOf0}, []int{0, 1, 2, 3, storeOf2, storeOf3})
+	const cause = "says: it reaches too few brokers"
+	problems := func() string { return fmt.Sprint(relayProblems(w.t.Context(), w.client)) }
+	w.eventually("status", cause, problems)
+	for range 60 {
+		if time.Sleep(time.Second); !strings.Contains(problems(), cause) {
+			t.Fatal("status no longer names it")
+		}
+	}
 }
 
 // The members with stores run no standalone relay, which status lists as a problem.

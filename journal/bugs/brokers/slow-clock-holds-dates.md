@@ -18,7 +18,7 @@ Two more ways to an early date were closed with it, by reasoning alone. A broker
 
 That is the option that was rejected above, cut down to where nothing else can tell. With a bare quorum, wrong clocks now stop appends after an outage until a sixth broker returns or a clock is set right, and `status` says so. Requests go on. A rule that looked only at block time would have stopped appends for good on links that take over a second, where every calendar seems behind one's own and ahead of block time. So those count against a broker's own too.
 
-**What is left.** More than f clocks that are slow or lying can still hold dates back, which is outside the assumptions.
+**What is left.** More than f clocks that are slow or lying can still hold dates back, which is outside the assumptions. The wait goes by how far clocks are apart, and not by how wrong each is. An independent tester (a model) simulated 240 outages. In 9 of the 60 with f brokers down and each clock 0.55 to 0.95 s off, appends went on waiting. None did with clocks within 0.45 s, or with at most f down or far off. Three clocks at +0.7 s beside two at -0.7 s look just like three right ones beside two slow ones, so the guarantees now give that bound.
 
 **Cost.** Reports have one more field. Across sites, an outage of 3 s that catches an eager block can cost a change of leader. Block time can now follow a fast clock if most of all brokers are fast or lying, and a fast one has just started and has yet to hear f+1 right ones.
 

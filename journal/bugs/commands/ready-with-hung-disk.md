@@ -19,3 +19,5 @@
 **Tests.** `TestABrokerWhoseSyncsHangIsNeitherReadyNorCounted`, `TestARelayThatIsCutOffFromTheBrokersIsAProblem`, `TestABrokerSaysWhileItHasNoRoomToCopyWhatWasGivenUp`, and a case of `TestEveryAccountOfHealthIsTheSameAndTrue`. That test's store which can dial only its broker now shows its own word too. On real processes, the probe failed at the first look after 10 s. A relay whose packets were dropped was named from about 8 s on, until its stream closed at about 28 s.
 
 **Cost.** Each call to a disk takes a lock twice, which was not measured. `status` dials each relay twice. It still knows only of relays whose streams are open, so one that stays cut off is left to its own probe and alert, like one that was stopped. Brokers could remember closed streams' addresses, but every operator would then go on dialling machines that had been given up.
+
+**What is open.** So `status --check` passes again about 30 s after a relay has lost every broker, while that relay still runs. The marked `TestARelayThatStaysCutOffStaysAProblem` shows it. One that still reaches two brokers of four stayed named for all of a 40 s cut.
