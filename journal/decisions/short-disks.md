@@ -37,6 +37,8 @@ Four smaller changes follow from the same aim.
 
 `TestAGroupThatFilledEveryDiskDrainsThem` no longer filled its disks under these rules, so it runs under the sixth, and `TestAGroupThatHasHeldItsTopicBackDrainsIt` plays the same under the newest.
 
+On real processes, four brokers with disks of 600 MiB and a size of 96 MiB held their only topic back at 334 MiB. The producer's last 100 MB were in 6 s after the group had started.
+
 ### What it costs
 
 A group's outage is ridden out for about a tenth less long. Appends resume up to 4 s after there is room, since the questions back off so far. Batches that are turned away as a hold begins stay until their chapters go, and once they pass a sixteenth of `retention_bytes`, brokers copy what is kept out of those chapters. Nothing here has run at full size.
@@ -65,6 +67,8 @@ The disks are *short* when the sizes need more than the room that is left, and t
 - Commits pay for what they take beyond their events' index. An overspent member's small commits are refused, so it commits more at a time or loses its lanes. If no other member has a worker to take those, the commits go in and the topic's appends wait instead.
 
 The accounts close once the disks have room, or the bytes have reached their age. No vote or restart is needed.
+
+On real processes, a topic of 16 MiB and 4,096 lanes got two events a second beside a busy one, until another program left 24 MB of room. Its writer waited, and the busy topic went on. Once that program's file had gone, the writer finished by itself, and all 20,140 events were there, in 20 MiB.
 
 ### What is left
 
