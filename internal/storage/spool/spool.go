@@ -27,8 +27,9 @@ const (
 	// A disk gives reads of maxChunk nearly as fast as longer ones.
 	minChunk, maxChunk = 4 << 10, 128 << 10
 
-	// These are sixteenths of the memory. Chunks go to disk from the first. Where that is too slow, Offer gives way before Put.
-	spillAt, offersEndAt, putsWaitAt = 12, 13, 14
+	// These are sixteenths of the memory. Chunks go to disk from the first. Where that is too slow, whoever puts waits
+	// before an offer is refused, since that would leave a small hole in every lane.
+	spillAt, putsWaitAt = 12, 13
 )
 
 // Config is what a Spool needs.
@@ -165,13 +166,16 @@ func (s *Spool) Capacity() int64 { return s.mark(spillAt) + s.diskLimit }
 // Room returns what is left of that.
 func (s *Spool) Room() int64 { return max(s.Capacity()-s.memory-s.diskBytes, 0) }
 
-// HasSpare reports whether Offer has room. It has half of the capacity, since new events lie furthest
-// ahead of an owner that is behind, and would otherwise leave none for those that it needs next.
-func (s *Spool) HasSpare() bool { return 2*s.Room() > s.Capacity() }
+// HasSpare reports whether Offer has room.
+func (s *Spool) HasSpare() bool { return Spare(s.Room(), s.Capacity()) }
+
+// Spare reports whether spools take new events. Those lie furthest ahead of an owner that is behind,
+// so they leave a quarter of the capacity for the events that it needs next.
+func Spare(room, capacity int64) bool { return 4*room > capacity }
 
 // Offer copies the needed events of a run that the caller has at hand, if there is room to spare.
 func (s *Spool) Offer(run *lane.Run) {
-	if s.HasSpare() && s.memory < s.mark(offersEndAt) {
+	if s.HasSpare() && s.memory < s.cfg.Memory {
 		s.Put(run)
 	}
 }

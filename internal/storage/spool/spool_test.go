@@ -197,18 +197,18 @@ func TestFilesCountAsFreeAndGoAsTheDiskFillsNewestFirst(t *testing.T) {
 	}
 }
 
-func TestOffersLeaveHalfTheRoomForTheEventsThatAnOwnerNeedsNext(t *testing.T) {
+func TestOffersLeaveRoomForTheEventsThatAnOwnerNeedsNext(t *testing.T) {
 	r, id, size := newRig(t, 1), lane.ID{Topic: 1}, func() int { return 10_000 }
-	for offset := uint64(300); offset < 1300; offset++ {
+	for offset := uint64(150); offset < 1300; offset++ {
 		r.Offer(r.run(id, offset, offset+1, size))
 		r.RunFor(time.Millisecond)
 	}
-	for offset := range uint64(300) {
+	for offset := range uint64(150) {
 		if r.RunFor(time.Millisecond); !r.Put(r.run(id, offset, offset+1, size)) {
 			t.Fatalf("no room was left for offset %d", offset)
 		}
 	}
-	if events := r.drain(1, 1<<20); events < 600 || events > 800 || r.HasSpare() {
+	if events := r.drain(1, 1<<20); events < 700 || events > 850 || r.HasSpare() {
 		t.Errorf("%d events are kept", events)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
@@ -58,12 +59,13 @@ func nextRear(places []placed, lead float64, turn uint64) (index int, found bool
 	slices.SortStableFunc(places, func(a, b placed) int { return cmp.Compare(a.since, b.since) })
 	var rears []int // one for each hole
 	for len(places) > 0 {
-		pass, ahead := 1, places[0].ahead
-		for ; pass < len(places) && places[pass].since-places[pass-1].since <= int64(joinWithin); pass++ {
-			ahead += places[pass].ahead
+		pass := 1
+		for pass < len(places) && places[pass].since-places[pass-1].since <= int64(joinWithin) {
+			pass++
 		}
-		// A lane that has joined it late need not wait for the others' owners.
-		if ahead <= lead*float64(pass) || places[0].ahead < lead/leadParts {
+		// Lanes go at different speeds, and the quick ones must not wait for the others' owners. Nor must one that has joined late.
+		short := quorum.Count(places[:pass], func(p placed) bool { return p.ahead <= lead })
+		if leadParts*short >= pass || places[0].ahead < lead/leadParts {
 			rears = append(rears, slices.Repeat([]int{places[0].index}, pass)...)
 		}
 		places = places[pass:]

@@ -33,14 +33,17 @@ func TestHolesThatLieCloseAreFilledFromTheOldestAndDistantOnesTakeTurns(t *testi
 
 func TestAPassThatHasItsLeadWaitsAndHoldsUpNoOther(t *testing.T) {
 	const day = int64(24 * time.Hour)
-	stuck := []placed{{since: 0, ahead: 1500}, {since: 1, ahead: 900}}
+	stuck := []placed{{since: 0, ahead: 1500}, {since: 1, ahead: 1100}}
 	if turns := turnsOf(stuck); len(turns) > 0 {
 		t.Errorf("lanes whose owners take nothing had these turns: %v", turns)
 	}
 	if turns := turnsOf(append(stuck[:2:2], placed{since: day})); turns[2] != 100 {
 		t.Errorf("beside them, a later lane had these: %v", turns)
 	}
-	if turns := turnsOf(append(stuck[:2:2], placed{since: 2, ahead: 5000}, placed{since: -1})); turns[3] != 100 {
+	if turns := turnsOf(append(stuck[:2:2], placed{since: 2, ahead: 900})); turns[0] != 100 {
+		t.Errorf("with a quicker lane among them, they had these: %v", turns)
+	}
+	if turns := turnsOf(append(slices.Repeat(stuck, 8), placed{since: -1})); turns[16] != 100 {
 		t.Errorf("a lane that has joined them from behind had these: %v", turns)
 	}
 }

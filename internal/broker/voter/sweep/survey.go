@@ -91,16 +91,13 @@ func newSurvey(stamp spoollink.Stamp, groups []group.Commits, lanes, before *sta
 	}
 	slices.SortFunc(v.Late, lane.ID.Compare)
 	v.Late = slices.Compact(v.Late)
-	for _, id := range v.Late {
-		if s := v.leaders.Get(id); s.late {
-			v.kept, v.wants[urgent] = append(v.kept, id), append(v.wants[urgent], want{id, s.from})
-		}
-	}
+	v.kept = slices.DeleteFunc(slices.Clone(v.Late), func(id lane.ID) bool { return !v.leaders.Get(id).late })
 	return v
 }
 
 func (v *survey) take(keepers []*keeper, answers []spoollink.Holdings) {
 	v.held, v.ownedAt = lane.Table[lane.Ranges]{}, lane.Table[int]{}
+	reached := lane.Table[uint64]{} // by the leading group's owner, which is fresher than its commit
 	for i, h := range answers {
 		if h.Capacity <= 0 || len(h.Lanes) != len(v.Late) {
 			continue
@@ -115,14 +112,16 @@ func (v *survey) take(keepers []*keeper, answers []spoollink.Holdings) {
 			for _, next := range one.Owners {
 				if v.ownedAt.Set(id, len(v.keepers)); next < v.leaders.Get(id).from {
 					v.wants[yielding] = append(v.wants[yielding], want{id, next})
+				} else {
+					reached.Set(id, next)
 				}
 			}
 		}
 	}
+	for _, id := range v.kept {
+		v.wants[urgent] = append(v.wants[urgent], want{id, max(v.leaders.Get(id).from, reached.Get(id))})
+	}
 }
-
-// hasSpare reports whether the spools take new events.
-func (v *survey) hasSpare() bool { return 2*v.room > v.capacity }
 
 func (v *survey) hold(id lane.ID, r lane.Range) { v.held.Set(id, v.held.Get(id).With(r)) }
 

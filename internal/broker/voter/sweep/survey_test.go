@@ -42,6 +42,9 @@ func TestWhatIsSweptFollowsFromTheGroupsAndTheSpools(t *testing.T) {
 		"an owner here is behind one on time": {
 			groups: []group.Commits{working(0), working(12)}, second: holding{Owners: []uint64{3}}, yielding: lane.Ranges{{From: 3, To: 20}},
 		},
+		"its owner here is past its commit": {
+			groups: []group.Commits{working(4)}, first: holding{Owners: []uint64{8}}, kept: true, urgent: lane.Ranges{{From: 8, To: 20}},
+		},
 		"spools have some": {
 			groups: []group.Commits{working(4)}, kept: true, urgent: lane.Ranges{{From: 9, To: 15}},
 			first: holding{Ranges: lane.Ranges{{From: 0, To: 6}, {From: 15, To: 20}}}, second: holding{Ranges: lane.Ranges{{From: 6, To: 9}}},

@@ -20,6 +20,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
+	"github.com/tallyway/tallylog/internal/storage/spool"
 )
 
 const (
@@ -143,7 +144,7 @@ func (s *Sweep) adopt(v *survey) {
 	if s.known, s.resting = v, false; s.passage != nil && s.passage.rank != urgent && len(v.holes(urgent, s.eventBytes)) > 0 {
 		s.passage = nil
 	}
-	if v.hasSpare() {
+	if spool.Spare(v.room, v.capacity) {
 		s.cfg.Keep(v.kept)
 	} else {
 		s.cfg.Keep(nil)
