@@ -53,7 +53,7 @@ With 4,096 lanes 50 s behind, a group drained 35,000 events a second. Stores wer
 
 ## A group that is far behind
 
-Homes gathered its new events though it could not take them. That doubled the pushes, and each store touched 1.2 GB of fresh memory. And it earned twice the load whatever happened. Now nothing is gathered for a lane over 2 s behind, and a group that is late as a whole, beside one on time, earns from a quarter of the load to twice it.
+*Since [the spool](spool.md), this holds only for a group that is late beside one on time.* Homes gathered its new events though it could not take them. That doubled the pushes, and each store touched 1.2 GB of fresh memory. And it earned twice the load whatever happened. Now nothing is gathered for a lane over 2 s behind, and a group that is late as a whole, beside one on time, earns from a quarter of the load to twice it.
 
 `BenchmarkLateGroup` gives the first group's p99, for one seed. By arithmetic, one group needs about 17 MiB/s of a store's link.
 

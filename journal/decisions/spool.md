@@ -24,28 +24,28 @@ So an idle store read less than it took in. One machine had hidden this, because
 - Each feed has a **spool** (`storage/spool`). It keeps checked events in the order of their lanes until every voted group has committed them, in memory and then in files.
 - What leaves the cache uncommitted is copied there. The cache lasts 2 s, and spools hear of commits every second, so nothing is copied while groups keep up.
 - A late read looks in the feed's own spool, then in its siblings' spools and caches, and only then in the bundles.
-- The voter's **sweep** (`voter/sweep`) asks the spools once a second what they have and where their owners are. It takes the holes of all lanes chapter by chapter, and deals out their rows in the order of bundles. Each store reads a bundle once, whole, for all homes.
+- A lane is **late** for a group that has no worker, or an uncommitted event of over 2 s. Once even its leading group is late, every member gathers its new events, at its owner's home or else by its number.
+- The voter's **sweep** (`voter/sweep`) asks the spools once a second what they have and where their owners are. It takes the holes of all lanes chapter by chapter, and deals out their rows in the order of bundles. Each store reads a bundle once, whole, for all homes. For a group behind another, it brings only what owners here need, at twice their pace.
+- A group that is late as a whole earns up to five times what is appended, where it earned twice. It goes back to twice while new events take over double their usual time and 50 ms.
 
 ## The options
 
-| Option | Numbers | Verdict |
-|---|---|---|
-| Each store rewrites its bundles by lane | It doubles writes of 67 MB/s, and a read still needs the voter's rows and all six stores | No |
-| Homes fixed by ranges of lanes | A worker's 4.7 lanes lie at 3.4 homes, which triples its frames | No |
-| More memory alone | 3 GiB is 45 s, but it does not help lanes that are not gathered | As the first tier |
-| Every member gathers every lane, always, and a sweep mends holes | A prototype with no sweep drained `late.toml` at 1.3 million/s, and was level after 17 s. Healthy members would gather 400,000 events/s where they gather 270,000. On links of 30 MiB/s, a group on time had a p99 of 5,424 to 6,044 ms beside a late one, against 877 | No |
-| The sweep brings every late event to every member | 3,822 ms there. With no group catching up, 128 ms against 50 on links of 22 MiB/s, since a group that has stopped then costs every link | No |
-| **The sweep brings what this member's owners lack, and gives way for the rest** | See below | **Chosen** |
+The middle column is `BenchmarkLateGroup` on links of 30 MiB/s, for one seed: the p99 in ms of a group on time beside a late one. It was 877 at `00f8e015`, and 1,816 a few unrelated commits later.
 
-A sweep was needed anyway, for restarts. Once it is there, gathering everything buys only a second at the start of a drain, and costs bandwidth in every healthy second. So the sweep has three ranks:
+| Option | p99 | Other numbers | Verdict |
+|---|---|---|---|
+| Each store rewrites its bundles by lane | | It doubles writes of 67 MB/s, and a read still needs the voter's rows and all six stores | No |
+| Homes fixed by ranges of lanes | | A worker's 4.7 lanes lie at 3.4 homes, which triples its frames | No |
+| More memory alone | | 3 GiB is 45 s, but it does not help lanes that are not gathered | As the first tier |
+| Every member gathers every lane, always | 5,424 to 6,044 | A prototype with no sweep was level after 17 s of `late.toml`. Healthy members would gather 400,000 events/s where they gather 270,000 | No |
+| Nothing more is gathered, and the sweep brings every late event to every member | 3,822 | A group that has merely stopped took another's p99 from 50 to 128 on links of 22 MiB/s | No |
+| The sweep brings what this member's owners lack, and gives way for a group with no worker | 4,151 | On separate machines, `late.toml` never caught up | No |
+| Lanes are gathered while their leading group is late, and the sweep mends holes | 2,718 | | |
+| **The same, and old events give way to slow gathering at any of a member's stores** | 532 | `late.toml` is level after 19.5 s. On links of 45 and 22 MiB/s, 61 and 1,824 ms, against 54 and 5,440 | **Chosen** |
 
-1. Owners that this member feeds. Those bytes must reach their homes anyway, so they go at once, and straight there.
-2. Owners of a late group beside one on time.
-3. Groups with no worker, which may come to any member. This is what gives `late.toml` its quick start.
+The last step mends an old blind spot. A store whose link is full of late events delays its pushes to its siblings, and the voter's delay did not show that.
 
-The last two follow the same `fair.Pace` as refills.
-
-## What I got wrong
+## What I got wrong in the simulator
 
 `TestALateGroupCatchesUpThoughScatteredReadsAreSlow` has idle processors and disks that charge for each read. Its figure is events handled over events that arrive, for one seed.
 
@@ -55,8 +55,38 @@ The last two follow the same `fair.Pace` as refills.
 | The sweep reads its events through the page cache, as other old reads do, once they are 2 s old | 0.17 |
 | It reads a bundle whole, once, if a tenth of it is wanted | 1.5 |
 | It goes up to the lanes' ends, and an owner waits up to 2 s for what it has promised | 11 |
+| Late lanes are gathered | 21 |
 
-I first meant no consumer ever to wait for the sweep. But consumers are quicker than it, so all of them soon stand at its edge, and their own reads then take the disks from it. I also thought that events should be 2 s old before they are swept. That left a last hole in every lane, just too old for the stores' memory.
+I first meant no consumer ever to wait for the sweep. But consumers are quicker than it, so all of them soon stand at its edge, and their own reads then take the disks from it. I also had the sweep serve every late group of a late lane. After a loss of power it then fetched a stopped group's whole history, and `PowerLoss` took 12.9 s in place of 10.9.
+
+## On separate machines
+
+One machine runs short of processors long before its links or disks are full. So the question for 268 machines was whether the full load drains, whether the sweep keeps up on real disks, and what then limits the drain and delays acknowledgements. These are single runs at 400,000 events/s. Other tenants took 103 to 143 of the 814 cores, and a healthy run of `00f8e015` had a p99 of 233 and 279 ms. No run had a violation, and no healthy worker lost a lane.
+
+| Cluster | Build | Run | Result |
+|---|---|---|---|
+| 1 | The sweep alone | `late.toml` | **Never level.** 728,000/s for a second, and then 100,000 to 460,000 |
+| 1 | The same, and owners earn four times the load | `late.toml` | Never level |
+| 1 | The same, at three times | `brief-day.toml` | Usual 20 s after the outage. Appends were the limit |
+| 2 | Late lanes are gathered | `late.toml` | **Level after 19.5 s,** at up to 976,000/s. Acknowledgements' p99 was 778 ms, and 2 s in the worst second |
+| 2 | The same, but nothing is spooled until the workers come | `late.toml` | Not level in 27 s. The sweep brought 270 to 630 MB/s to a member, so the backlog only held steady |
+| 2 | Late lanes are gathered | `brief-day.toml` | Not usual in 25 s, with 9,934 events left. Beside the two liars, a third member's voter was 1 to 3 s behind throughout |
+
+The first cluster refuted the design that the simulator had passed, for three reasons.
+
+- The sweep for a group with no worker followed `fair.Pace`. On crowded machines the delay of new events varies from 40 to 250 ms by itself, so it brought 10 to 60 MB/s to a store that took in 67.
+- Its reads took turns at the disk, where a megabyte may pass during each write. Those took so long that a store read about 50 MB/s of whole bundles, or 6 MB/s of single events.
+- Workers change sources about a hundred times a second in a backlog. Each new source needed one or two lanes from far back, which is the slowest kind of read, and the whole pass waited for it.
+
+The second showed two faults, which I mended afterwards. A spool whose disk was behind refused new events before it slowed the sweep, which left small holes in every lane. And a pass stopped when its lanes had their lead on average, while the quick ones had none.
+
+## What remains
+
+- **A sweep of the whole load is hardly quicker than the load** on such machines, beside gathering and delivery. So a long backlog whose spools are lost drains only slowly there. A step took 80 to 290 ms with 16 MiB under way, and the voter's part was a tenth to a third of its time.
+- The sweep spills what it brings, though owners will soon read it. Spilling new events first, and a shorter lead, would save that write and read.
+- Single events still come from a store at about 6 MB/s on such machines. Whether the limit is the turn or the megabyte for each write was not measured.
+- With under about 16 KiB of memory a lane, chunks are spilled small, and a backlog drained at 1.3 times the load where it drained at 6 with 64 KiB.
+- The halving of paid traffic, small portions and the queue of recent reads still stand, since holes and handoffs still use them.
 
 ## Safety
 
@@ -70,10 +100,6 @@ A spool is only a cache of events that were checked against the voter's running 
 | A deleted topic | Each topic has its own files, which go when no group reads it |
 | Events that are trimmed or voted lost | The feed checks for those before it looks anywhere |
 | A full disk | The files count as free, and take at most half of the room that is in no reserve, and 32 times the memory |
-| A stopped or hostile group | New events and groups without workers get half of a spool, and owners a lead of an eighth. Passes that lie over a minute apart take turns |
+| A stopped or hostile group | New events leave a quarter of a spool, and the sweep goes ahead by an eighth. A group that is behind another gets only what its owners take. Passes that lie over a minute apart take turns |
 
 Memory has no checksum, as the cache has none. Siblings hold the broker's key already, so reading from them adds no trust. Members' own groups pin no spool: their workers need f+1 members, so one member's spool would not help them.
-
-## The question for separate machines
-
-One machine runs short of processors long before its links or disks are full. So only separate machines can say whether the full load drains, whether the sweep keeps up on real disks, and what then limits the drain and delays acknowledgements.
