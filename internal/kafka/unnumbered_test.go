@@ -112,6 +112,39 @@ func TestKafkaJSThatIsNotIdempotentHasNoPartOfASendStoredAtASplit(t *testing.T) 
 	})
 }
 
+// It deals a retry anew, so a moved record would pass in its new partition, behind what its program has sent meanwhile.
+func TestKafkaJSThatIsNotIdempotentHasNoMovedRecordsRetryLandBehindALaterSend(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, moves := splitRig(t), keyIn(1, 2)
+		w := r.dial("p")
+		wantCode(t, w.append(likeKafkaJS(unnumbered(0, moves+"first"))).ErrorCode, kerr.NotLeaderForPartition)
+		wantOffset(t, w.append(likeKafkaJS(unnumbered(1, moves+"second"))), 0)
+		retry := likeKafkaJS(dated(5, unnumbered(1, moves+"first")))
+		wantCode(t, w.append(retry).ErrorCode, kerr.InvalidRecord)
+		r.wantPlaces("1/0 second")
+		wantOffset(t, w.append(retry), 1) // from its program, which has been told
+	})
+}
+
+// It fails a whole send with its first error, and a program that is told INVALID_RECORD sends all of it again.
+func TestKafkaJSIsNotToldThatASendIsUnstoredIfPartOfItPassedAnUnheardSplit(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 2}, quietly)
+		w, stays, moves := r.dial("p"), keyIn(0, 4), keyIn(3, 4)
+		wantOffset(t, w.append(likeKafkaJS(unnumbered(0, stays+"before"))), 0)
+		r.propose(tallylog.SplitTopic(topic, 4))
+		w.send(likeKafkaJS(together(unnumbered(0, stays+"stays"), unnumbered(1, moves+"moved"))))
+		w.send(likeKafkaJS(unnumbered(1, moves+"alone")))
+		for _, want := range []*kerr.Error{kerr.UnknownServerError, kerr.InvalidRecord} {
+			response := &kmsg.ProduceResponse{Version: 7}
+			w.receive(response)
+			answers := response.Topics[0].Partitions
+			wantCode(t, answers[len(answers)-1].ErrorCode, want)
+		}
+		r.wantPlaces("0/0 before", "0/1 stays")
+	})
+}
+
 // An older sarama gives no name, has several requests under way, and dates each retry anew.
 func TestAClientThatIsTakenForKafkaJSHasNoRetryLandBehindALaterRecord(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
