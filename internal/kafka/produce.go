@@ -245,6 +245,7 @@ func followKeys(r *appender.Run) (misplaced error) {
 func (c call) conclude(ctx context.Context, q *kmsg.ProduceRequest, topics [][]*appender.Run) kmsg.Response {
 	// A recovery may have come while a run waited for the others, or for earlier answers.
 	follow := sync.OnceValue(func() error { return c.catalog.follow(ctx) })
+	appender.Review(slices.Concat(topics...))
 	response := q.ResponseKind().(*kmsg.ProduceResponse)
 	for i, t := range q.Topics {
 		answers := make([]kmsg.ProduceResponseTopicPartition, len(t.Partitions))

@@ -19,6 +19,8 @@ var (
 	errOldCount = fmt.Errorf("%w: %w", errSplit, kerr.InvalidRecord)
 	// ErrUnheardSplit is the same refusal, for a run whose Counts were out of date.
 	ErrUnheardSplit = fmt.Errorf("%w", errOldCount)
+	// Of the two codes in this one, the first counts.
+	errPartlySplit = fmt.Errorf("look in the topic first, since the request's other batches may be stored: %w: %w", kerr.UnknownServerError, ErrUnheardSplit)
 
 	errKeyless = errors.New("the client may be KafkaJS, which retries a record with no key in another partition, where it would be stored again. " +
 		"Give each record a key, or turn idempotence off")
@@ -83,12 +85,25 @@ func (c *Conn) checkCount(r *Run) error {
 	}
 }
 
-// doom has the retry of a run that got errNudge refused, even in part. A client that cuts it anew, as sarama does,
-// could send the records that need not move alone, and they would land behind its later ones.
+// doom has the retry of a run that got errNudge refused, even in part, since it would land behind its client's later records.
+// sarama cuts it anew, and could send the records that need not move alone. KafkaJS sends the others to their new partitions.
 func (c *Conn) doom(r *Run) {
 	for _, e := range r.Events {
-		if e.Choice != 0 && e.Choice.Among(r.Counts[0]) == uint32(r.Partition) {
+		if e.Choice != 0 {
 			c.doomed[c.appender.prints.ofRetry(r, &e)]++
+		}
+	}
+}
+
+// Review takes all of a request once it has its answers. A client that Rebuilds fails a whole request with its
+// first error, and its program would double the rest if it were told that a split had let none of it pass.
+func Review(runs []*Run) {
+	if !slices.ContainsFunc(runs, func(r *Run) bool { return !errors.Is(r.Err, errSplit) }) {
+		return
+	}
+	for _, r := range runs {
+		if r.Rebuilds && errors.Is(r.Err, ErrUnheardSplit) {
+			r.Err = errPartlySplit
 		}
 	}
 }
