@@ -26,7 +26,7 @@ type HistoryFilter struct {
 	GroupID *uint64
 	Lane    *int
 	// Offset keeps the commit or rejection that covers it, or the moves at it. Use it with Lane. If none is
-	// foundEntry for an event that retention has removed, that is ErrTrimmed.
+	// found for an event that retention has removed, that is ErrTrimmed.
 	Offset *uint64
 	Worker uint64
 	Member string

@@ -1,6 +1,10 @@
 package kafka_test
 
 import (
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,8 +12,13 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
+	"github.com/tallyway/tallylog/internal/lab/clock"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/tool/member"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -29,6 +38,29 @@ func TestAForgottenProducerGoesOnOnlyWithRecordsThatAreTooNewToBeRetries(t *test
 		wantCode(t, r.sendAs(id, 2, 0, 1, yesterday, "backdated"), nil)
 		wantCode(t, r.sendAs(id, 0, 1, 9, time.Now(), "after a quiet day"), nil)
 		r.wantStored("new", "backdated", "after a quiet day")
+	})
+}
+
+// A machine that was suspended for a day wakes with its old clock, by which its producer's retry is of the present.
+func TestAForgottenProducersRetryIsNotStoredByAGatewayWhoseClockIsADayBehind(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Members: 4, Lanes: 1}, quietly)
+		var ahead atomic.Int64
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		for m := range 4 {
+			must(0, r.cluster.StopBroker(m))(t)
+			settings := must(config.LoadBroker(filepath.Join(filepath.Dir(r.cluster.Profile(m)), member.BrokerFile)))(t)
+			running.Go(func() {
+				_ = madeup.Machine(t).RunBroker(t.Context(), settings, slog.New(slog.DiscardHandler), func(h *server.Host) { // the sends show that it ran
+					h.Loop = clock.Stepped{Loop: h.Loop, Ahead: &ahead}
+				})
+			})
+		}
+		ahead.Store(int64(25 * time.Hour))
+		wantCode(t, r.sendAs(r.newProducerID(), 0, 0, 0, time.Now(), "a new producer's"), nil)
+		wantCode(t, r.sendAs(appender.NewProducerID(7), 0, 0, 5, time.Now(), "retried"), kerr.UnknownServerError)
 	})
 }
 

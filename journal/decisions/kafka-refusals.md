@@ -48,6 +48,8 @@ Reading the code showed two holes in that design.
 - **A gateway that has not heard of the split** sends the batch, and the Go producer under it would move the records when the cluster turns it back. So the producer has *fixed* sends, which it drops from a batch as it makes that again. Ending the session lost on paper: other connections' batches would get an error that clients retry, and could change places. A batch for each send lost too, since a request can have 512 partitions.
 - **sarama cuts a retry anew.** The records of the first batch that did not have to move could come back alone, and land behind later ones. So the connection keeps those records' hashes, and refuses each once. At first the hashes had timestamps, and a client that may be KafkaJS was spared, so that its rebuilt retry would pass. But an older sarama is taken for KafkaJS, and dates its retries anew. `TestAClientThatIsTakenForKafkaJSHasNoRetryLandBehindALaterRecord` failed until such a client's hashes had no timestamps. On paper, a later record that equals one of them in all that is hashed can be refused in its place, and the retry can then land late, as any retry can if its client is not idempotent and has several requests under way.
 
+An independent tester (a model) found [two more](../bugs/kafka/kafkajs-sends-at-a-split.md) with KafkaJS's concurrent sends. The connection now keeps the hashes of all the first batch's keyed records.
+
 `--partitions` was meant above all for producers that are not idempotent, and no longer helps them. An exception for it lost on paper, since one gateway with the flag and one without reorder a key as before. With `acks=0` records are still moved, since a refusal would lose them in silence until the client next asked for metadata.
 
 ## Earlier rules
@@ -67,6 +69,16 @@ Idempotent producers now need the sixth rules, and an id from before those is re
 | `TestGatewaysKeepEveryPromiseToProducersThatMayHaveRivals` | `TestGatewaysKeepEveryPromiseThroughFaults`, where all ids are now of that kind. One client that reuses sequences is not taken for KafkaJS, so that gaps are still met |
 | `TestARetryOfWhatTheFourthReleasesGatewayStoredIsNotStoredAgain`, `TestAFirstBatchFromBeforeTheSixthRulesThatIsRetriedAfterADayIsStoredOnce`, `TestAProducerFromBeforeTheSixthRulesBeginsAPartitionWithBackdatedRecords`, `FuzzCursor` | `TestAProducerFromBeforeTheSixthRulesMustBeReplaced` |
 | The three tests named `TestUnnumberedBatches...KeepTheirOrderAcrossASplit`, and `TestAnOvertakenBatchIsRefusedWhateverItsDateAndHoweverManyKeysCameBetween` | `TestAnUnnumberedBatchFromBeforeASplitNeverLandsBehindALaterOne` |
+| `TestKafkaJSThatIsNotIdempotentHasNoPartOfASendStoredBeforeItsRetry`, which let the retry pass | `TestKafkaJSThatIsNotIdempotentHasNoPartOfASendStoredAtASplit` |
+| `TestBatchOfSmallRecordsUnderFourMiBIsStored`, which was marked | `TestBatchesAreStoredUpToTheManualsLimits` |
 | The two named `TestAProducerThatHasYetToLearnOfASplit...`, and `TestAProducerThatStaysAtItsGatewayGoesOnWhileAnotherGatewaysLearnsOfASplit` | They wanted records moved. The six clients' tests above want each to go on by the new count |
 | The marked `TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID` and `TestRecordFromOverFiveBatchesBackIsNotStoredAgainInANewEpoch` | These are limits. `TestANewEpochIsRefusedOnlyATwinOfOneOfFiveRecordsToTheMillisecond` shows both bounds |
 | The marked `TestAClientCanTellThatARecordWithoutAcknowledgementWasRefused` and `TestKafkaGoWriterWithItsDefaultAcksKeepsEachKeysOrder` | These are limits of `acks=0`. See `TestRefusalWithoutAcknowledgementIsCounted` and `TestKafkaGoWriterSetForKeysKeepsEachKeysOrder` |
+
+`TestAWriterAndItsNotesNeverChange` has other figures, since its id is now of the sixth release's kind.
+
+The tester changed the gateway so that it stored KafkaJS's repeat of a batch. Both kill tests and `TestKafkaJSKeepsEveryPromise` then failed for a double.
+
+## A cost to other clients
+
+A client that is set for Kafka 2.3 or earlier gives no name, and so is taken for KafkaJS. Through three lost answers on real processes, franz-go so had 317 of 1,446 records fail, and sarama 26 of 1,469. With the sixth release's gateway none failed. Nothing was doubled or wrongly acknowledged.
