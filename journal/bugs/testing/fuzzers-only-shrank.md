@@ -20,4 +20,6 @@
 
 **Still slow.** `FuzzFrame` starts a simulated cluster for each input, so that each replays alone. `FuzzListener` uses a real one. `FuzzHead` is quick once it has built its archive, which takes over 5 s.
 
+**One failure is not explained.** A fuzzer had failed once on crowded cores, and its name was not kept. All were run twice more on crowded cores, for about 6 s each, and `FuzzListener` for 90 s. None failed but for a full disk, which fails a fuzzer as it saves a find.
+
 **Found by** a model that was running every fuzzer, and traced by another.
