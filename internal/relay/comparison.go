@@ -24,6 +24,9 @@ func (p *period) join(q period) {
 	*p = period{max(p.trip, q.trip), max(p.stall, q.stall), p.behind + q.behind}
 }
 
+// backlogged relays give producers away, and take none. A few late bundles are no backlog: on crowded machines every relay has those.
+func (p period) backlogged() bool { return p.behind > reportEvery/2 }
+
 // comparison is how a relay has done beside one sibling, over the same periods.
 type comparison struct {
 	own period // since the sibling's last report
@@ -47,7 +50,7 @@ func (c *comparison) compare(m *wire.RelayReport, now time.Time) {
 	if c.doubt -= c.doubt / 16; own.trip > 0 {
 		c.doubt = max(c.doubt, min(theirs-mine, 3*margin))
 	}
-	c.better = !m.Behind && own.trip > 0 && (own.behind > reportEvery/2 || mine > theirs+max(margin, c.doubt)+c.distance)
+	c.better = !m.Behind && own.trip > 0 && (own.backlogged() || mine > theirs+max(margin, c.doubt)+c.distance)
 	if c.better {
 		c.lead = min(c.lead+1, convincing+1)
 	} else {

@@ -72,8 +72,8 @@ func (r *route) worthMoving(slowness stall.Slowness) bool {
 		own := r.relays.rank(r.scout.line.to) <= ownEmbedded
 		return slowness <= max(stall.Well, r.slowness) || own && slowness < stall.Slow
 	}
-	if r.scout.why == sentOn {
-		return slowness < stall.Slow
+	if r.scout.why == sentOn { // its own relay has compared the two, and one that stalls is better than a backlog
+		return true
 	}
 	if r.scout.why == onlyOneSilent && r.watch.heard.After(r.scout.since) {
 		return false
