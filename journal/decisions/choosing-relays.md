@@ -15,7 +15,7 @@ No fixed threshold can do much better. A relay does not know how much of a bundl
 | The relay times the acknowledgements of its sockets | The kernel delays those by up to 40 ms, and they miss a stream's slow stores. Not built |
 | **Relays tell their siblings their worst time four times a second, and the slower hands producers on** | Chosen. Both see the same blocks, so the cluster's part cancels. One process decides how many go |
 
-A relay compares its own worst trip and stall with each report, over the same period. It must be slower by 6 ms and an eighth, three times, before a third of its producers go at each report. Each of these rules has a case behind it:
+A relay compares its own worst trip and stall with each report, over the same period. It must be slower by 6 ms and an eighth, three times, before producers go, [a step at a time](#after-an-outage). Each of these rules has a case behind it:
 
 - The margin grows to what the sibling has lately been slower by, so relays that stall in turn move nobody.
 - It includes the round trip between the two, which is the most that the move can cost a producer at another site.
@@ -51,3 +51,50 @@ At full size on crowded hosts, the first build left the seven members with p99s 
 - **While all links were full, as a site came back, a member's producers piled up on one relay.** Links are shared by connection, so that member got less. A relay whose bundles take twice their least, and 100 ms more than it, now takes nobody. Its gain is within the noise: the worst second had 839 and 695 ms on two simulated seeds, against 694 to 950 in five runs without it, and 578 and 694 with no handing over at all. Three stricter rules gave 692 to 946.
 - **Across four sites at full size, a change of leader sent most of a member's producers to its idle relay,** which could not carry them, and they would not go back for four seconds. That member's p99 was 2.5 s for six. Past four thirds of an even share, a sibling now takes one at a time, unless the cause is stalls. A first move may also be undone at once.
 - **A producer's own rule used an answer of the brokers that was up to five seconds old,** and so left a sound relay as an overload deepened. It now asks again first.
+
+## After an outage
+
+On 268 crowded machines at 400,000 events/s, beside two liars, acknowledgements took 20 s to recover from an outage of 5 s, and waited up to 9 s. Producers were handed over 815 times. Six of 28 relays had been emptied before the outage, and near the end three or four sent 200 to 420 MB/s while others sent 12.
+
+### Reproducing it
+
+A simulation at a twentieth of the rate recovered in 6 s, as fast as its links allowed, and took two minutes and 4 GB. So for these experiments I built the product with its sizes in bytes divided by 32, such as grants, windows, batches and buffers, and kept the full number of servers and producers. That build is not in the repository. Relays' links were 160 to 400 MB/s in full-size terms, and processes were frozen at random, as a crowded host does. Figures are seconds from the end of the outage until acknowledgements were usual.
+
+| Case | What it has | Before |
+|---|---|---|
+| Narrow | Half the load, most of it from one member with seven relays | 6.8, 7.3, 11.8 |
+| Noisy | Relays that stall more as they get busier, and voters that can execute twice the load | 9.4, 10.4, 9.4 |
+| Crowded | Voters and stores that stall too, and can take 1.6 times the load. A third of the relays are frozen for a sixth of the time | 19.8, over 20 |
+
+### Two causes
+
+**Backlogs herded.** The first relay to get through its backlog looked quicker to all its siblings at once. Each sent it a third of its producers at every report, until it had over 30 where 9 were its share. It then sent them on, and each move pauses a producer for a trip. The bound at four thirds of a share went by a stale count, and did not hold if the cause seemed to be stalls, which a busy relay always has more of.
+
+A sibling now takes an eighth of an even share, and must then convince again. That replaces the bound and its exception.
+
+**Idle relays were refused.** A relay called itself behind for a single late bundle, which on crowded machines is nearly always. And a producer would not go to a relay that said it was slow, though its own was seconds behind. A producer now goes where its own relay sends it. A relay is behind by the same test whether it gives or takes, or if even its quickest bundle has queued.
+
+| Change | Narrow | Noisy | Crowded | Kept |
+|---|---|---|---|---|
+| Steps | 6.0, 6.4, 8.2 | 7.3, 6.8, 7.8, with 89 moves for 304 | Over 25 | Yes |
+| Producers obey though they have blamed the sibling, with no steps | | 10.1, 10.8, 12.9 | | No |
+| Steps, and that | | 7.3, 6.8, 7.8 | | No |
+| Steps, and a full link is called slow only if no sibling can help | 7.8, 8.8, 6.8, where steps alone had 7.2, 7.2, 6.8 | 7.7, 6.8, 7.8 | | No |
+| Steps, and only a few producers at once flee a full link | 7.3, 9.2, 6.5 on the same seeds | | | No |
+| Steps, and only a backlog makes a relay behind | | | 22.2 | |
+| Steps, and producers go to a slow or blamed sibling | | | Over 16 | |
+| Steps, only a backlog, and producers go to a slow sibling | | | 11.6, 15.7 | No. It moves producers while all links are full, which a test forbids |
+| The same, and a relay whose quickest bundle queues is behind too | | | 15.4, 15.6 | Yes |
+
+So steps alone made the crowded case worse, and the second fix needs both its parts. The crowded case has only two seeds, and cannot do better than about 9 s. `TestBacklogsDoNotAllGoToTheFirstRelayThatIsThroughItsOwn` has the herding at the product's own sizes. On six seeds it took 6.7 to 15.2 s before, and 5.0 to 5.7 with steps. No test has the second cause by itself.
+
+At full size, with steps alone, there were 249 hand-overs and acknowledgements were usual after 16 s. That is one run, on machines that lost 117 cores to other tenants. Appends went at about 520,000 a second from the outage until they were level, so the goal of 10 s is not met, and the limit seems to be the whole cluster's now.
+
+### Wrong guesses
+
+- I expected producers' own rules to be the trouble. With no leaving of a relay whose link is full, recovery took 9.2 to 11.3 s where it had taken about 7, since a member whose relays are all narrow gains by other members'.
+- I suspected that the last members with a backlog are held as floods. Without that rule, a noisy cluster with wide links took 10.0, 8.6 and 9.5 s, against 9.2, 9.3 and 9.9. It does cap those two members and the rest at about 1.4 times the load, which would matter if their backlog were longer.
+
+### What is left
+
+A member with two relays, of which one is narrow and the other stalls, is level last. Producers flee the second as soon as they have been sent there.

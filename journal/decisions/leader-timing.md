@@ -106,3 +106,9 @@ passes the test of three members compromised in turn. But a broker on an empty d
 Stolen keys were found at once, by seed 30. The censor was missed in three runs of 600 seeds: first with only the lie, then with a fault that restarts a broker under a lying leader,
 then with that restart at the end of every such storm. The lie itself was too weak. It cut rejoins out of proposals on their way out, so the honest broker inside the liar never
 accepted its own blocks, and four brokers cannot decide without it while one is rejoining. Once it hid rejoins on their way in, seed 27 found the fault.
+
+## Where the code lives
+
+The agreement loop's type had 263 methods, and the rules for pacing blocks and judging leaders could read and write all of its state. They are now the packages `order/pace` and `order/timing`, which take events and a time, and return decisions. The loop keeps what sends and receives.
+
+I weighed giving the judge an interface to call back into the loop. That would have kept the same reach, so it gets two plain values: the links' delays, and where the broker stands. The loop's type still has 247 methods, so this makes the two controllers replaceable and does little for its size. Eighteen simulated seeds gave the same traces before and after.

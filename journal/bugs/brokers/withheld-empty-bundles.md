@@ -41,3 +41,11 @@ This is a clause of row B4 of the list of known faults, which a model found by r
 A member's small bundles are now also read no faster than three quarters of what f+1 members with the most stores supply. Lowering the rate alone left it at 148 of 192, so the burst falls with it. The test's case "the same with most stores" failed before.
 
 With six stores and the default `max_streams` nothing changes. With sixteen stores among seven members, one member's relays may send 1,800 small bundles a second, where they had 2,667.
+
+## Standing orders took the whole allowance
+
+Unrelated changes made that case fail on most seeds. The member that was left out got under 200 bundles a second, where it needed 1,200.
+
+A pull is charged once for each of the supplier's stores, since the one that is asked may have to search them all. A [standing order](../../decisions/standing-orders.md) is sent to every store, and none searches another. It was charged as a pull at each, so one order for at most eight bundles cost sixteen pulls. The waits made orders fail, and each that was placed again cost more.
+
+An order now costs each store one store's part. Seeds 1 to 9 pass, where seeds 1 and 3 of the first three had failed. The fault is as old as standing orders.
