@@ -181,7 +181,7 @@ func newCluster(t testing.TB, lanes uint32, rules ...identity.Rules) *cluster {
 	var batches []extract.Appended
 	var sent []string
 	c.Executed = func(_ *control.Decided, o *state.Outcome) {
-		draft.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Grown: o.Grown, HeightHashed: o.Cluster.Rules() >= identity.FifthRules, Digests: o.Digests, Seals: o.Seals})
+		draft.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Grown: o.Grown, HeightHashed: o.Cluster.Rules() >= identity.FifthRules, Digests: o.Digests, Records: o.Records, Seals: o.Seals})
 		for _, bundle := range o.Bundles {
 			for i := range bundle.Batches {
 				batches = append(batches, extract.Appended{Batch: &bundle.Batches[i], Block: extract.Block{Height: o.Height, Time: o.Time, HeightHashed: o.Cluster.Rules() >= identity.FifthRules}})
@@ -193,12 +193,15 @@ func newCluster(t testing.TB, lanes uint32, rules ...identity.Rules) *cluster {
 		if !o.Checkpoint || len(batches) == 0 {
 			return
 		}
-		encoded, _ := draft.Encode(proof.Hash{})
+		encoded, index := draft.Encode(proof.Hash{})
 		starts, err := chapter.ParseSummary(encoded)
 		must(t, err)
 		x := chapter.NewExtractor(o.Seals[0], starts)
 		for _, b := range batches {
 			x.AddBatch(b)
+		}
+		for _, r := range starts.Records {
+			x.AddRecords(index[r.Offset:][:r.Length])
 		}
 		summary, body, err := x.Finish()
 		must(t, err)

@@ -23,7 +23,7 @@ func TestAVersionedBucketErasesOnlyByARuleForAllOfAFoldersOldVersions(t *testing
 		"suspended":                 {"Suspended", "", none, false},
 		"hidden rules":              {"Enabled", "", denied, false},
 		"hidden, with no version":   {denied, "", denied, true},
-		"hidden, with the null one": {denied, "null", denied, true},
+		"hidden, with the null one": {denied, "null", denied, false},
 		"hidden, with a version":    {denied, "3HL4kqtJ", none, false},
 		"a rule for all":            {"Enabled", "", on + "<Filter></Filter>" + expiry, true},
 		"one for the folder":        {"Enabled", "", on + "<Filter><Prefix>log/payments/</Prefix></Filter>" + expiry, true},
