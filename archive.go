@@ -137,7 +137,7 @@ type ArchiveHead struct {
 	Cut
 	// Member is whose archiver signed for it.
 	Member string
-	// Trusted is set if that is the profile's member, or the one of [ArchivedBy]. Otherwise a search uses no index, and so
+	// Trusted is set if that is the profile's member, or the one of [ArchivedBy]. Otherwise a search or a proof uses no index, and so
 	// reads every step, and a read with no start fails unless the archive starts as early as any listed member's must.
 	Trusted bool
 }
@@ -238,7 +238,7 @@ func (a *Archive) Prove(ctx context.Context, topic string, laneNumber int, offse
 	if err != nil {
 		return nil, err
 	}
-	p, err := t.Prove(ctx, uint32(laneNumber), offset)
+	p, err := t.Prove(ctx, uint32(laneNumber), offset, a.trusts(t))
 	if errors.Is(err, archive.ErrLost) {
 		return nil, ErrLost
 	} else if err != nil {

@@ -68,7 +68,7 @@ func BenchmarkArchive(b *testing.B) {
 		succeed(b, err)
 		t, err := archive.Open(b.Context(), far, chain, tallytest.Topic)
 		succeed(b, err)
-		p, err := t.Prove(b.Context(), 7, 1)
+		p, err := t.Prove(b.Context(), 7, 1, true)
 		succeed(b, err)
 		if e, err := dispute.VerifyEvent(chain.Cluster(), p); err != nil || len(e.WorkerKeys) != 1 {
 			b.Fatalf("it proves %+v: %v", e, err)

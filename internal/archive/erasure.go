@@ -28,7 +28,11 @@ func (a *Archiver) checkErases(ctx context.Context, names ...string) error {
 	if a.KeepOldVersions {
 		return nil
 	}
-	return CheckErases(ctx, a.Bucket, a.Source.Trust().Cluster(), names...)
+	err := CheckErases(ctx, a.Bucket, a.Source.Trust().Cluster(), names...)
+	if errors.Is(err, bucket.ErrUntold) { // the first head will tell
+		return nil
+	}
+	return err
 }
 
 // recheckErases notices a later vote, or a change to the bucket. That stops only this topic, and only until it is mended.

@@ -21,8 +21,8 @@ const commitSearch = 16 << stepBits
 
 var errEarly = errors.New("the event is from before version 5 of the rules, so an archive can read and verify it, but only brokers can make a proof of it")
 
-// Prove returns the proof of an event, with the commits of it that the archive has.
-func (t *Topic) Prove(ctx context.Context, number uint32, offset uint64) (*wire.EventProof, error) {
+// Prove returns the proof of an event, with the commits of it that the archive has. Unless the signer is trusted, it looks for those in every later step.
+func (t *Topic) Prove(ctx context.Context, number uint32, offset uint64, trusted bool) (*wire.EventProof, error) {
 	n, err := t.search(ctx, func(e edge) bool { return e.offset(number) > offset })
 	if err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ func (t *Topic) Prove(ctx context.Context, number uint32, offset uint64) (*wire.
 	sealed := &wire.Sealed{Head: t.head.Attested.Attested, Last: t.head.Last, Dictionary: t.aid(aidID{dictionary: dictionary}), Batch: batch}
 	asked := &wire.Query{Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: t.Config.Id, Lane: number, Offset: offset}}}
 	p := &wire.EventProof{Opening: t.head.Attested.Opening, Event: &wire.Attested{Query: asked, Answer: &wire.QueryAnswer{Event: facts}}, Sealed: sealed}
-	commits, err := t.commits(ctx, n, number, offset)
+	commits, err := t.commits(ctx, n, number, offset, trusted)
 	for _, c := range commits {
 		sealed.Commits = append(sealed.Commits, c.SealedLeaves)
 		if _, replaced := dispute.OpenRequest(t.Cluster, c.request); replaced == nil {
@@ -66,13 +66,17 @@ func (t *Topic) Readers(e lane.Event) *wire.Attested {
 	return t.aid(aidID{version: uint64(private.Version(e))})
 }
 
-// commits finds those of an event, from its own step on.
-func (t *Topic) commits(ctx context.Context, first uint64, number uint32, offset uint64) (commits []commit, err error) {
+// commits finds those of an event, from its own step on. Only the signer answers for the indexes, and for the head's list of groups.
+func (t *Topic) commits(ctx context.Context, first uint64, number uint32, offset uint64, trusted bool) (commits []commit, err error) {
+	var terms []entry
+	if trusted {
+		terms = []entry{commitTerm(number, offset)}
+	}
 	covers := func(part uint32) bool {
 		return uint64(part/commitBlock) <= offset%commitBlock && offset%commitBlock <= uint64(part%commitBlock)
 	}
 	for awaited := slices.Clone(t.head.Groups); ; first += commitSearch {
-		hits := t.hits(ctx, first, min(first+commitSearch, t.End), func(*wire.ArchiveScheme) []entry { return []entry{commitTerm(number, offset)} })
+		hits := t.hits(ctx, first, min(first+commitSearch, t.End), func(*wire.ArchiveScheme) []entry { return terms })
 		err = all(flat(inOrder(ctx, hits, eighth, func(ctx context.Context, h hit) ([]commit, error) {
 			if h.lanes != nil && !slices.ContainsFunc(h.lanes, covers) {
 				return nil, nil
@@ -85,7 +89,7 @@ func (t *Topic) commits(ctx context.Context, first uint64, number uint32, offset
 		})), func(c commit) {
 			commits, awaited = append(commits, c), slices.DeleteFunc(awaited, func(group string) bool { return group == c.group })
 		})
-		if err != nil || len(awaited) == 0 || first+commitSearch >= t.End {
+		if err != nil || trusted && len(awaited) == 0 || first+commitSearch >= t.End {
 			return commits, err
 		}
 	}

@@ -33,7 +33,7 @@ func TestASignerThatIsNotTrustedHidesNoCommitFromAProof(t *testing.T) {
 		c.grow(2)
 		b := c.archive(newMemory())
 		commits := func(trusted bool) int {
-			p, err := c.open(b).Prove(c.Context(), hot, 0)
+			p, err := c.open(b).Prove(c.Context(), hot, 0, trusted)
 			must(c, err)
 			return len(p.Sealed.Commits)
 		}

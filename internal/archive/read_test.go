@@ -18,7 +18,7 @@ import (
 
 func (c *cluster) wantProof(t *Topic, key string, offset uint64, value string) *wire.EventProof {
 	c.Helper()
-	p, err := t.Prove(c.Context(), c.keyed(key, "").Lane.Number, offset)
+	p, err := t.Prove(c.Context(), c.keyed(key, "").Lane.Number, offset, true)
 	must(c, err)
 	e, err := dispute.VerifyEvent(c.Keys.Cluster, p)
 	must(c, err)

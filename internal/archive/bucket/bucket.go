@@ -22,6 +22,8 @@ var (
 	ErrRefused = errors.New("the bucket refuses the request")
 	// ErrKeepsVersions takes a lifecycle rule that removes old versions.
 	ErrKeepsVersions = errors.New("the bucket has versioning")
+	// ErrUntold takes a first head, or a key that may ask.
+	ErrUntold = errors.New("the bucket does not say whether it has versioning, and has no head yet to show that")
 	// ErrFull takes more space.
 	ErrFull = errors.New("the bucket is full")
 )
@@ -43,7 +45,7 @@ type Bucket interface {
 	// Folders returns the names of the folders at the top, in any order.
 	Folders(ctx context.Context) ([]string, error)
 	// CheckErases fails with ErrKeepsVersions if the bucket may for ever keep what is deleted from a folder. The witness is an object
-	// in it that is written often, whose version speaks for a bucket that will not show its settings.
+	// in it that is written often, whose version speaks for a bucket that will not show its settings. Without either, it gives ErrUntold.
 	CheckErases(ctx context.Context, folder, witness string) error
 	// Sync makes durable the objects that no Put has: those of a writer that was killed, or of a folder that was moved.
 	Sync(ctx context.Context) error

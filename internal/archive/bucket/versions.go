@@ -53,11 +53,11 @@ func (b *s3) isVersioned(ctx context.Context, witness string) (versioned bool, e
 		if err != nil {
 			return err
 		}
-		versioned = info.VersionID != "" && info.VersionID != "null"
+		versioned = info.VersionID != "" // which is "null" while versioning is suspended
 		return body.Close()
 	})
 	if errors.Is(err, ErrNotFound) {
-		return false, nil
+		return false, ErrUntold
 	}
 	return versioned, err
 }

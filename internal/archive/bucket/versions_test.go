@@ -58,3 +58,17 @@ func TestAVersionedBucketErasesOnlyByARuleForAllOfAFoldersOldVersions(t *testing
 		}
 	}
 }
+
+func TestABucketThatHidesItsVersioningAndHasNoWitnessDoesNotPass(t *testing.T) {
+	b, _ := mock(t, func(_ int32, w http.ResponseWriter, r *http.Request) {
+		status, code := http.StatusNotFound, "NoSuchKey"
+		if r.URL.Query().Has("versioning") {
+			status, code = http.StatusForbidden, "AccessDenied"
+		}
+		w.WriteHeader(status)
+		_, _ = fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+	})
+	if err := b.CheckErases(t.Context(), "payments", "head"); !errors.Is(err, bucket.ErrUntold) {
+		t.Errorf("it gives %v", err)
+	}
+}

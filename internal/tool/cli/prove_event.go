@@ -24,6 +24,7 @@ type eventPlace struct {
 	offset             uint64
 	hasLane, hasOffset bool
 	since              timeFlag
+	toHead             bool
 	ends               []uint64 // of the lanes, in an archive
 }
 
@@ -34,7 +35,7 @@ func (a *app) proveEvent() *cobra.Command {
 		Short: "Prove who signed one event, its lane, offset and time, and who committed it",
 		Example: `  tallylog prove event payments --lane 7 --offset 1041 > payment.proof
   tallylog prove event payments --key acct-1 --since 2d > payment.proof
-  tallylog prove event payments --archive s3://bank-0/log --cluster cluster.toml --lane 7 --offset 1`,
+  tallylog prove event payments --archive s3://bank-0/log --cluster cluster.toml --archived-by bank-0 --lane 7 --offset 1`,
 		Args: arguments(1),
 		RunE: a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			if at.key != "" {
@@ -54,6 +55,9 @@ func (a *app) proveEvent() *cobra.Command {
 		}
 		return a.printProof(archive.Prove(ctx, args[0], at.lane, at.offset))
 	})
+	// It takes a key's only event in an archive for its only one (gain not measured). It is off, since an old copy may lack
+	// others. Turn it on if you check the time that it prints. See journal/bugs/archives/old-archive-ends-read.md.
+	cmd.Flags().BoolVar(&at.toHead, "to-head", false, "search for the key as far as the archive goes, and print that time")
 	return at.addFlags(cmd)
 }
 
@@ -62,6 +66,8 @@ func (at *eventPlace) addFlags(cmd *cobra.Command) *cobra.Command {
 		at.hasLane, at.hasOffset = cmd.Flags().Changed("lane"), cmd.Flags().Changed("offset")
 		if at.key == "" && (!at.hasLane || !at.hasOffset) {
 			return errors.New("give --key, or both --lane and --offset")
+		} else if at.toHead && !cmd.Flags().Changed("archive") {
+			return errors.New("--to-head needs --archive")
 		}
 		return nil
 	}
@@ -74,16 +80,19 @@ func (at *eventPlace) addFlags(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// findArchived is find up to an archive's head. However old that is, the proof of an event before it holds.
+// findArchived is find up to an archive's head, past which the key may have more events.
 func (at *eventPlace) findArchived(ctx context.Context, archive *tallylog.Archive, name string) error {
-	if at.key == "" {
-		return nil
-	}
 	head, err := archive.Head(ctx, name)
-	if err != nil {
+	switch {
+	case err != nil && at.key == "": // the proof may need no step that is lost
+		return nil
+	case err != nil:
 		return err
+	case at.key != "" && !at.hasOffset && !at.toHead:
+		return badInputf("the archive reaches only to %s, and the key may have later events: give --offset, or accept that time with --to-head", cellText(head.At))
+	case at.key != "":
+		note("Searching up to the archive's head, of %s.", cellText(head.At))
 	}
-	note("Searching up to the archive's head, of %s.", cellText(head.At))
 	noteUnindexed(head)
 	at.ends = head.Ends
 	return at.find(ctx, archive, name)
