@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -48,12 +47,14 @@ type getOnly struct{ *memory }
 
 func (getOnly) Folders(context.Context) ([]string, error) { return nil, bucket.ErrRefused }
 
-func TestAKeyThatMayNotListGoesByTheList(t *testing.T) {
+// The list may be short, and the source may be deleted after a copy that succeeds.
+func TestAKeyThatMayNotListGoesByTheListButMakesNoCopyThatPassesForWhole(t *testing.T) {
 	inMadeUpTime(t, func(c *cluster) {
 		c.grow(2)
 		b, to := getOnly{newMemory()}, newMemory()
 		must(c, c.archiver(b, 0).Run(c.Context()))
-		must(c, errors.Join(c.verify(b), c.copy(b, to)))
+		must(c, c.verify(b))
+		wantError(c, c.copy(b, to), "may lack a topic")
 		c.wantWhole(to, 0)
 	})
 }
