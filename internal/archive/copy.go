@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -27,6 +28,9 @@ type Copied struct {
 // Copy gives one archive all that it lacks of another, or has only damaged. It checks what it copies, and goes on past faults.
 func Copy(ctx context.Context, from, to bucket.Bucket, chain *identity.Chain, progress func(done, total uint64)) (copied []Copied, _ []error) {
 	topics, faults := openAll(ctx, from, chain)
+	if _, err := from.Folders(ctx); errors.Is(err, bucket.ErrRefused) {
+		faults = append(faults, fmt.Errorf("the copy may lack a topic that %s does not name, so run it again with a key that may list the source: %w", topicsObject, err))
+	}
 	v := &verifier{faults: faults, tick: ticker(topics, progress)}
 	for _, t := range slices.DeleteFunc(topics, (*Topic).keptNothing) {
 		if later, err := Open(ctx, from, chain, t.name); err == nil && later.First > t.First { // the topics before it took time
