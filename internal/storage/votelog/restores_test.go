@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // onMachine has a member's folder on the real file system, with its data inside.
@@ -219,5 +220,17 @@ func TestANewLogIsNotMarkedForAChangeOfOwner(t *testing.T) {
 	m := newMachine(t)
 	if m.sh("sleep 1.1; chmod -R g+r member"); m.run(true) {
 		t.Error("marked")
+	}
+}
+
+// The anchors and the log agree, as they do after a change of the files' owner.
+func TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked(t *testing.T) {
+	known.Limit(t)
+	m := newMachine(t)
+	m.run(true)
+	m.sh("cp -Rp member backup")
+	m.run(false)
+	if m.sh("cp -Rp backup/. member"); !m.untraceable() && !m.run(true) {
+		t.Error("neither refused nor marked")
 	}
 }
