@@ -8,7 +8,7 @@
 
 `--offset N` names a start in every lane, and most lanes are shorter than the longest. So with `--to-head` it fails only if no lane has come that far.
 
-`prove event --key` searches up to the head with no flag, and prints that time. Its answer is a proof, which holds however old the head is.
+`prove event --key` at first needed no flag, since a proof holds however old the head is. But the command never chooses among a key's events, and on an old copy it chose one of two and succeeded. So it needs `--to-head` too, unless `--offset` names the event.
 
 | Not chosen | Why |
 |---|---|

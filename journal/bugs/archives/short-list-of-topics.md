@@ -16,6 +16,6 @@ That alone would leave three ways to a short list: a kill between a head and the
 | No list at all | The manual lets a reader's key only get objects, and earlier releases read the list |
 | The list before the head | A kill between them would make a sound archive fail `verify` |
 
-**Cost.** One listing for each copy, check and start. A key that may not list still goes by the list, until an archiver of this release has mended it.
+**Cost.** One listing for each copy, check and start. With a key that may not list, `verify` still goes by the list, until an archiver of this release has mended it. `copy` at first did so too, and could thus still leave out a topic and succeed. It now copies what the list names, and then fails. `TestAKeyThatMayNotListGoesByTheListButMakesNoCopyThatPassesForWhole` replaces `TestAKeyThatMayNotListGoesByTheList`, which demanded that success.
 
 **Tests.** `TestTopicsThatAreListedAtOnceAllStay`, also in SeaweedFS, and the script `archive-short-list` fail without the fix.

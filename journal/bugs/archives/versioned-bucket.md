@@ -13,6 +13,8 @@ A key with only the rights that the manual named may not ask about versioning. T
 | To delete each version | That needs wider rights, and undoes what versioning protects against: a stolen archiver's key |
 | A key in the S3 file | Brokers share that file, and those of the sixth release refuse unknown keys |
 
-**What it cannot see.** A suspended bucket that hides its settings gives new objects no version id, and passes. Snapshots under a folder, and a bucket's replicas, are out of its sight too.
+A suspended bucket that hid its settings passed at first, and a row of the test demanded that. But its objects have the version `null`, and those of a bucket that never had versioning have none, as SeaweedFS 4.18 showed. So `null` now counts as a version. `doctor` also passed a bucket that hid its settings and had no head yet, and now fails until it can tell (`TestABucketThatHidesItsVersioningAndHasNoWitnessDoesNotPass`).
+
+**What it cannot see.** Snapshots under a folder, and a bucket's replicas, are out of its sight.
 
 **Tests.** `TestAnAgeIsRefusedInABucketThatKeepsOldVersionsUnlessThoseAreWanted` and `TestARunningArchiverWaitsWhileItsBucketKeepsOldVersions` fail without the fix. `TestAnAgeNeedsARuleForOldVersionsInSeaweedFS` has the real commands. `TestAVersionedBucketErasesOnlyByARuleForAllOfAFoldersOldVersions` has the rules, on a mock. No service of Amazon's was run.

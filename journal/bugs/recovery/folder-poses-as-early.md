@@ -31,4 +31,5 @@ We had turned a refusal down because it stops sound clusters. But an upgrade fro
 | `TestAFolderOfAnEarlierReleaseIsMarkedOnlyIfItIsACopy`, `TestEveryFileOverwrittenAfterAnEarlierReleaseHasRunIsMarked`, and the marked `TestAFolderThatHasVotedSinceItsRestoreIsNotMarkedAtAnUpgrade` and `TestAFolderWithAHardLinkedBackupIsNotMarkedAtAnUpgrade` | `TestALogThatAReleaseWithoutAnchorsWroteLastIsUntraceableUntilItIsAdopted` |
 | `TestARestoreAfterAnEarlierReleaseHasRunIsMarked` | The same, and `TestALogWithVotesAndNoAnchorIsMarkedUnlessItIsAdopted` |
 | `TestAHarmlessHistoryMarksOnlyAFolderWithoutAnAnchorAndOnlyOnce` | The same, and `TestAnAnchoredLogNeedsNoWordAndNoMarkForItsFilesTimes` |
-| The marked `TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked` | None. It is the rollback above, whose files `TestAnAnchoredLogNeedsNoWordAndNoMarkForItsFilesTimes` shows to pass |
+
+`TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked` is the rollback above. It failed before this change too, and is now marked as a limit.
