@@ -25,11 +25,11 @@ func TestBacklogsDoNotAllGoToTheFirstRelayThatIsThroughItsOwn(t *testing.T) {
 		senders[i] = open(t, c, 0, "")
 	}
 	offer(c, rate, time.Second, senders)
-	c.Nodes[2].Process.Freeze()
-	c.Nodes[3].Process.Freeze()
+	c.Nodes[2].Freeze()
+	c.Nodes[3].Freeze()
 	offer(c, rate, 3*time.Second, senders)
-	c.Nodes[2].Process.Thaw()
-	c.Nodes[3].Process.Thaw()
+	c.Nodes[2].Thaw()
+	c.Nodes[3].Thaw()
 	thawed, before, most := c.Elapsed(), moves(senders...), 0
 	for behind := true; behind && c.Elapsed()-thawed < 15*time.Second; {
 		offer(c, rate, 250*time.Millisecond, senders)
