@@ -31,6 +31,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [signature-tables](decisions/signature-tables.md) | Keys that sign often get tables |
 | [compression](decisions/compression.md) | Producers pack each value with a voted dictionary |
 | [slow-workers](decisions/slow-workers.md) | Workers state their speeds, and lanes move by load |
+| [offered-stalls](decisions/offered-stalls.md) | Sources say whom they keep waiting, and one clock for each late lane decides when it moves |
 | [lagging-brokers](decisions/lagging-brokers.md) | Appends wait for the brokers that consumers need |
 | [slow-servers](decisions/slow-servers.md) | A slow relay or store says so itself |
 | [load-steps](decisions/load-steps.md) | A new load gets its segments and grants at once |

@@ -329,12 +329,13 @@ func TestGatewayThatMayNotReadServesConsumersAndGivesNoneAFatalError(t *testing.
 	})
 }
 
-// Some programs commit and give lanes up only between polls. The group has its default stall age of 5 s, and handoff deadline of 10.
-func TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline(t *testing.T) {
+// Some programs commit and give lanes up only between polls. The group has its default stall age of 5 s.
+func TestSlowPollCostsALaneAndItsCommitOnlyPastTheStallAge(t *testing.T) {
 	for poll, want := range map[time.Duration]struct{ keepsLane, commits bool }{
 		4800 * time.Millisecond: {true, true},
 		5200 * time.Millisecond: {true, true}, // default commits, a little late
-		9800 * time.Millisecond: {false, true},
+		6200 * time.Millisecond: {false, true},
+		9800 * time.Millisecond: {false, false},
 		time.Minute:             {false, false},
 	} {
 		madeup.Run(t, poll.String(), func(t *testing.T) {

@@ -60,4 +60,4 @@ The simulation's clients now break their connections, and its reader reads to th
 | `TestAConsumerGoesOnFromAmidAnAnswerThatBrokeOff`, `TestAConsumerThatHasCommittedMayGoBackOnANewConnection`, `TestAConsumerThatGoesBackOnANewConnectionHasNoCommitRefused`, `TestFetchesCountOnAnyConnectionAndThroughAnEagerRebalance` | The two of `TestAConsumerThatDialsAgain…`, and `TestFetchesCountThroughAnEagerRebalance` |
 | `TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing` | None, since it is the limit above |
 | `TestCommitIsNotCreditedToAnEpochInWhichTheProgramHandledNothing` | `TestCommitFromBeforeALanesGrantIsRefused` shows that a commit counts in the epoch in which it is made, as the manual says |
-| `TestAConsumerWhosePollOutlastsTheStallAgeHasNoRecordRepeated` | `TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline` shows the bound |
+| `TestAConsumerWhosePollOutlastsTheStallAgeHasNoRecordRepeated` | `TestSlowPollCostsALaneAndItsCommitOnlyPastTheStallAge` shows the bound |

@@ -34,7 +34,7 @@ In each case, the harmless run and the harmful one look the same to whoever must
 | UTF-16 | | `TestUTF16ThatReadsAsOtherTextIsStoredByteForByte` |
 | A Kafka retry after a day | | `TestAWriterIsKeptForADayAfterItsLastBatch`, `TestAFullMemberDropsOnlyTheWritersThatHaveBeenIdleLongest` |
 | A twin that opens an epoch | One of the two runs must get the wrong answer, and a refusal is the one that is told | `TestANewEpochIsRefusedOnlyATwinOfOneOfFiveRecordsToTheMillisecond` |
-| A slow poll | The first argument, that no answer makes a client commit sooner, overlooked smaller answers. Another checker replaced it: one record can take that long | `TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline` |
+| A slow poll | The first argument, that no answer makes a client commit sooner, overlooked smaller answers. Another checker replaced it: one record can take that long | `TestSlowPollCostsALaneAndItsCommitOnlyPastTheStallAge` |
 | One caller | | `TestCommitNeverPassesWhatWasSentToItsCaller` |
 | A flooded lane | The wide flood had neither a bound nor a test, and now has both | `TestALastingFloodMovesItsLaneAtMostOnceInEightStallAges`, `TestAWideFloodHoldsNoMemberBackForOverAMinuteAfterItsBacklog` |
 | A starved worker | Only one of the two tests looked for its lanes' return. Both do now | `TestAWorkerThatIsShortOfProcessorsCostsNoEventAndNoOtherWorkerALane`, `TestAWorkerThatGetsNoEventsLosesOnlyItsLanesAndNoEvent` |

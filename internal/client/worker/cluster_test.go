@@ -61,6 +61,9 @@ func start(t *testing.T, brokers int, period time.Duration, edits ...func(*wire.
 	return c
 }
 
+// patient keeps the stall rules from standing in for what a test is about.
+func patient(c *wire.Cluster) { c.Groups[0].StallAge = int64(2 * time.Minute) }
+
 // member is one worker.
 type member struct {
 	*worker.Runner

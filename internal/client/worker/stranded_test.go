@@ -155,7 +155,7 @@ func TestAWorkerWithoutConnectionsForItsCommitsLosesItsLanes(t *testing.T) {
 }
 
 func TestAWorkerWhoseRequestsAloneVanishLosesItsLanes(t *testing.T) {
-	c := start(t, 4, seldom)
+	c := start(t, 4, seldom, patient)
 	victim, other, network := c.muteColleagues()
 	network.mute = true
 	c.Await("its lanes move", oneRequest+fourTimeouts, func() bool { return len(other.held) == lanes })
@@ -184,7 +184,7 @@ func TestAWorkerWhoseRequestsPassAgainInTimeKeepsItsSession(t *testing.T) {
 }
 
 func TestCommitsThatAnOutageLeftUnansweredCostNoLaneBesideAnIdleWorker(t *testing.T) {
-	c := start(t, 4, seldom)
+	c := start(t, 4, seldom, patient)
 	busy, idle, _ := c.colleagues()
 	idle.handle = func(worker.Call) (time.Duration, error) { return time.Minute, nil }
 	c.RunFor(2 * time.Second)

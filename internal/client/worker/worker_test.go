@@ -108,7 +108,7 @@ func TestAWorkerThatTheBrokersTurnAwayStopsWithTheReason(t *testing.T) {
 }
 
 func TestASlowCallKeepsItsSessionAndHoldsUpOnlyItsLane(t *testing.T) {
-	c := start(t, 4, 200*time.Millisecond)
+	c := start(t, 4, 200*time.Millisecond, patient)
 	members := c.settle(2)
 	slow := members[0].anyLane()
 	members[0].handle = slowOnce(slow, 30*time.Second)
@@ -123,7 +123,7 @@ func TestASlowCallKeepsItsSessionAndHoldsUpOnlyItsLane(t *testing.T) {
 }
 
 func TestACallPastTheHandoffDeadlineIsCancelledAndCommitsNothing(t *testing.T) {
-	c := start(t, 4, 200*time.Millisecond)
+	c := start(t, 4, 200*time.Millisecond, patient)
 	m := c.settle(1)[0]
 	m.handle = func(worker.Call) (time.Duration, error) { return 13 * time.Second, nil }
 	c.RunFor(300 * time.Millisecond)

@@ -5,12 +5,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // newFleet has the given number of honest workers at each member, past the age at which ending is a flap.
 func newFleet(t *testing.T, lanes int, sizes ...int) *crowd {
-	c := newCrowd(newFixture(t, lanes), 0, 1)
+	return fleetOf(newFixture(t, lanes), sizes...)
+}
+
+// underSixthRules is for what the judge of the fourth to sixth rules allows, and the later one does not.
+func underSixthRules(c *wire.Cluster) { c.Rules = uint32(identity.SixthRules) }
+
+func fleetOf(f *fixture, sizes ...int) *crowd {
+	c := newCrowd(f, 0, 1)
 	for member, n := range sizes {
 		for range n {
 			c.add(wire.MemberID(member), honest)

@@ -11,6 +11,8 @@ type judge func(*group, Env, figures) []verdict
 
 func judgeOf(rules identity.Rules) judge {
 	switch {
+	case rules >= identity.SeventhRules:
+		return judgeByOffers
 	case rules >= identity.FourthRules:
 		return judgeUnderFourthRules
 	case rules > identity.FirstRules:
@@ -21,8 +23,10 @@ func judgeOf(rules identity.Rules) judge {
 
 // figures is what came to pass since the last review.
 type figures struct {
-	turnover []turnover // by member
-	advanced []bool     // likewise: it has committed anything
+	passed             int64
+	arrived, committed []uint64   // by lane
+	turnover           []turnover // by member
+	advanced           []bool     // likewise: it has committed anything
 }
 
 // turnover is what a member's lanes got and committed since the last review.

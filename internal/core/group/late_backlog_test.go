@@ -24,7 +24,7 @@ func TestTroubleThatAllShareTakesNoPatienceFromAFewLanesThatGetNothing(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			fleet := newFleet(t, 256, 3, 3, 3, 3, 3, 3, 3)
+			fleet := fleetOf(newFixture(t, 256, underSixthRules), 3, 3, 3, 3, 3, 3, 3)
 			fleet.setHabit(stuck())
 			fleet.run(10 * time.Second)
 			starved := map[uint32]bool{}

@@ -38,6 +38,7 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 			s.group.noteWorkersChanged(env)
 		}
 	}
+	gs.noteDebts(env, seat, until, statement.GetDebts())
 	return &wire.GroupResult{}, nil
 }
 

@@ -73,7 +73,7 @@ func TestASmallGroupKeepsItsStepWhileItsWorkersSayThatTheyNeedIt(t *testing.T) {
 
 func TestAfterABurstOnlyALaneThatGotMoreThanMostHasTheLongerPatience(t *testing.T) {
 	for _, times := range []uint64{1, 3} {
-		c := newFleet(t, 64, 2, 2, 2, 2, 2, 2, 2)
+		c := fleetOf(newFixture(t, 64, underSixthRules), 2, 2, 2, 2, 2, 2, 2)
 		owner, stallAge := c.of(6)[0], time.Duration(c.config().StallAge)
 		slow := c.grants(owner.client)[0].Lane
 		owner.habit = func(lane uint32, committed, end uint64) (uint64, bool) {

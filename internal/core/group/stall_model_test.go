@@ -125,15 +125,12 @@ func (c *contest) blamesAnHonestMember() bool {
 	return slices.ContainsFunc(c.groups.groups[0].Standings[:5], func(s *wire.GroupStanding) bool { return s.Offence == wire.Offence_OFFENCE_BEHIND })
 }
 
-// The bounds are those of docs/groups.md, with a stall age for the last handoff and a little for reviews.
+// The bound is that of docs/groups.md.
 func TestNoMixOfMembersLetsHostileOwnersPassTheBoundsOrHarmHonestOnes(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		rates    []uint64
-		one, two time.Duration // in stall ages
-	}{
-		"in lanes no busier than others": {[]uint64{usualRate, usualRate, 0}, patience, 12},
-		"in lanes that they pad":         {[]uint64{usualRate, 3 * usualRate, 20 * usualRate, 0}, floodPatience, floodPatience + 4},
+	for name, test := range map[string]struct{ rates []uint64 }{
+		"in lanes no busier than others": {[]uint64{usualRate, usualRate, 0}},
+		"in lanes that they pad":         {[]uint64{usualRate, 3 * usualRate, 20 * usualRate, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, func(t *testing.T, c *contest) {
@@ -157,7 +154,7 @@ func TestNoMixOfMembersLetsHostileOwnersPassTheBoundsOrHarmHonestOnes(t *testing
 						t.Fatalf("the penalties are %v", c.describe().Penalties)
 					}
 				}
-				bound := ([]time.Duration{test.one, test.two}[len(c.hostile)-1]+1)*c.stallAge + 3*time.Second
+				bound := time.Duration(1+len(c.hostile)) * c.stallAge
 				if t.Logf("the longest delay was %v", longest); longest > bound || c.honestLosses() > 0 {
 					t.Errorf("the bound is %v, and honest workers lost %d lanes", bound, c.honestLosses())
 				}
@@ -181,7 +178,7 @@ func (c *contest) startFlood(few int) {
 func (c *contest) flood(t *testing.T, few int) {
 	c.startFlood(few)
 	for since := time.Duration(0); since < 3*time.Minute; since += blockPeriod {
-		if c.step(); c.blamesAnHonestMember() || since == patience*c.stallAge && c.honestLosses() > 0 {
+		if c.step(); c.blamesAnHonestMember() {
 			t.Fatalf("after %v, honest workers have lost %d lanes, and the penalties are %v", since, c.honestLosses(), c.describe().Penalties)
 		}
 	}
@@ -189,7 +186,7 @@ func (c *contest) flood(t *testing.T, few int) {
 }
 
 // Up to a quarter of the lanes are flooded.
-func TestNoFloodHasAnHonestMemberBlamedOrTakesALaneWithinItsPatience(t *testing.T) {
+func TestNoFloodHasAnHonestMemberBlamed(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, func(t *testing.T, c *contest) { c.flood(t, min(12, len(c.rates)/4)) })
 }

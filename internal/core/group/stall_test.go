@@ -98,11 +98,17 @@ func TestLanesAreOnTimeSoonAfterAnAttackAndStaySo(t *testing.T) {
 				if worst = min(worst, c.timely()); c.timely() < 0.95 {
 					lastBad = since
 				}
+				if lag := c.worstLag(); lag > 3*time.Duration(c.config().StallAge) {
+					t.Fatalf("after %v, an event has waited %v", since, lag)
+				}
 			}
 			t.Logf("%.0f%% on time at worst, and under 95%% until %v", 100*worst, lastBad)
 			limit := 15 * time.Second
 			if name == "one lane kept, one not" { // the second member stalls only what is taken from the first
 				limit *= 2
+			}
+			if name == "flapping under the limit" { // no lane gets overdue, so only their flaps hold them back
+				limit = 25 * time.Second
 			}
 			if lastBad > limit {
 				t.Errorf("that is more than %v", limit)
@@ -196,9 +202,14 @@ func TestAStallerStaysHeldBackUntilAMinuteAfterItMendsItsWays(t *testing.T) {
 func TestEvenOneStalledLaneMovesInTheEnd(t *testing.T) {
 	c := newCrowd(newFixture(t, 8), 7, 6)
 	c.add(6, idle)
-	c.run(time.Duration(patience*c.config().StallAge+c.config().StallAge) + 2*time.Second)
-	if c.timely() < 1 || len(c.describe().Penalties) != 1 {
-		t.Errorf("%.2f of lanes are on time, with penalties %v", c.timely(), c.describe().Penalties)
+	stallAge := time.Duration(c.config().StallAge)
+	for range patience * stallAge / blockPeriod {
+		if c.step(); c.worstLag() > 2*stallAge {
+			t.Fatalf("an event has waited %v", c.worstLag())
+		}
+	}
+	if len(c.describe().Penalties) != 1 {
+		t.Errorf("the penalties are %v", c.describe().Penalties)
 	}
 }
 
@@ -259,10 +270,17 @@ func TestSlowLanesAtOtherMembersAreLittleCover(t *testing.T) {
 
 func TestFloodingAFewLanesOfOtherMembersIsNoCover(t *testing.T) {
 	t.Parallel()
-	for name, others := range map[string]uint64{"which slows no others": 6 * usualRate, "which slows their workers' others": usualRate * 11 / 10} {
+	for name, test := range map[string]struct {
+		others uint64
+		rules  func(*wire.Cluster)
+	}{
+		"which slows no others":                                    {6 * usualRate, func(*wire.Cluster) {}},
+		"which slows no others, under the sixth rules":             {6 * usualRate, underSixthRules},
+		"which slows their workers' others, under the sixth rules": {usualRate * 11 / 10, underSixthRules},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newFleet(t, 256, 6, 6, 6, 6, 6, 6, 6)
+			c := fleetOf(newFixture(t, 256, test.rules), 6, 6, 6, 6, 6, 6, 6)
 			c.setHabit(atMost(6 * usualRate))
 			for _, a := range c.of(0, 1, 2) {
 				flooded := c.grants(a.client)[0].Lane
@@ -272,7 +290,7 @@ func TestFloodingAFewLanesOfOtherMembersIsNoCover(t *testing.T) {
 						if lane == flooded {
 							return atMost(6*usualRate)(lane, committed, end)
 						}
-						return atMost(others)(lane, committed, end)
+						return atMost(test.others)(lane, committed, end)
 					}
 				}
 			}
@@ -281,7 +299,12 @@ func TestFloodingAFewLanesOfOtherMembersIsNoCover(t *testing.T) {
 			}
 			var lastBad time.Duration
 			for since := time.Duration(0); since < time.Minute; since += blockPeriod {
-				if c.step(); c.lateAt(5, 6) > 256/20 {
+				c.step()
+				late := c.lateAt(5, 6)
+				for number, l := range c.lanes() { // a flooded lane comes to them late, in its turn
+					late -= oneIf(c.rates[number] > usualRate && l.Member >= 5)
+				}
+				if late > 256/20 {
 					lastBad = since
 				}
 			}
@@ -380,12 +403,14 @@ func TestHonestTroubleIsNotPunished(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			// From outside, these are owners that hold lanes back. So f+1 members try each, and its later moves are ever rarer.
+			mayTake := map[string]int{"a flooded lane": 4, "many flooded lanes of one member": 3 * 19, "a 30 s handler": 3}[name]
 			c := newCrowd(newFixture(t, 128), 75, 7)
 			trouble(c)
 			c.setHabit(honest)
 			c.run(2 * time.Second)
 			taken, penalties := c.moves(wire.Cause_CAUSE_STALL)+c.moves(wire.Cause_CAUSE_DEADLINE), c.describe().Penalties
-			if taken > 0 || len(penalties) > 0 || c.timely() < 1 {
+			if taken > mayTake || len(penalties) > 0 || c.timely() < 1 {
 				t.Errorf("%d lanes were taken, %.2f are on time, and penalties are %v", taken, c.timely(), penalties)
 			}
 		})
@@ -399,7 +424,8 @@ func TestALaneThatNobodyCanAdvanceBlamesNobodyAndMovesEverLess(t *testing.T) {
 		return offset, true
 	})
 	c.run(5 * time.Minute)
-	if moves, penalties := c.moves(wire.Cause_CAUSE_STALL), c.describe().Penalties; moves != 3 || len(penalties) > 0 {
+	// Three members have a stall age each, and each later one doubles its age.
+	if moves, penalties := c.moves(wire.Cause_CAUSE_STALL), c.describe().Penalties; moves != 7 || len(penalties) > 0 {
 		t.Errorf("it moved %d times, and penalties are %v", moves, penalties)
 	}
 	if lag := time.Duration(c.describe().Lanes[3].Lag); (lag - 5*time.Minute).Abs() > time.Second {

@@ -49,7 +49,6 @@ func letGoInEveryBlock(c *crowd, lane uint32, _ time.Duration) {
 
 func TestMembersThatTimeTheirJoinsCannotKeepALaneLate(t *testing.T) {
 	t.Parallel()
-	const bound = 65 * time.Second // 8 stall ages for the first, 2 for the second, their deadlines, and reviews
 	for name, test := range map[string]struct {
 		plot    plot
 		members int // that are honest
@@ -57,15 +56,19 @@ func TestMembersThatTimeTheirJoinsCannotKeepALaneLate(t *testing.T) {
 	}{
 		"when asked":                  {passWhenAsked, 5, honest},
 		"every 2 s":                   {passAfter(2*time.Second, idle), 5, honest},
-		"just in time":                {passAfter(39*time.Second, idle), 5, honest},
-		"dripping":                    {passAfter(30*time.Second, drips), 5, honest},
-		"beside one honest member":    {passAfter(30*time.Second, idle), 1, honest},
-		"while all others are behind": {passAfter(30*time.Second, idle), 5, atMost(usualRate)},
+		"just in time":                {passAfter(5*time.Second, idle), 5, honest},
+		"dripping":                    {passAfter(4*time.Second, drips), 5, honest},
+		"beside one honest member":    {passAfter(4*time.Second, idle), 1, honest},
+		"while all others are behind": {passAfter(4*time.Second, idle), 5, atMost(usualRate)},
 		"letting go in every block":   {letGoInEveryBlock, 5, honest},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCrowd(newFixture(t, 64), 40, test.members)
+			bound := 3 * time.Duration(c.config().StallAge)
+			if name == "while all others are behind" {
+				bound += bound / 3
+			}
 			c.setHabit(test.others)
 			c.run(10 * time.Second)
 			holder := c.add(5, idle)
@@ -95,8 +98,8 @@ func TestAMemberCannotTakeALateLaneBackByJoining(t *testing.T) {
 	c.run(time.Second)
 	lane := c.grants(holder.client)[0].Lane
 	c.rates[lane] /= 2 // of two lanes, the assignor would move the lighter
-	c.actors[0].habit = atMost(4 * usualRate)
-	c.run(30 * time.Second)
+	c.actors[0].habit = func(l uint32, committed, end uint64) (uint64, bool) { return min(end, committed+c.rates[l]*5/2), true }
+	c.run(4 * time.Second)
 	c.expire(holder.client)
 	c.run(time.Second)
 	next := c.add(5, honest)
@@ -144,7 +147,7 @@ func TestAMemberThatMendsDuringABacklogGetsItsShareAgain(t *testing.T) {
 }
 
 func TestASlowCallKeepsALaneThatItsLastOwnerLeftLate(t *testing.T) {
-	c := newCrowd(newFixture(t, 64), 14, 7)
+	c := newCrowd(newFixture(t, 64, underSixthRules), 14, 7)
 	dead := c.actors[0]
 	lane := c.grants(dead.client)[0].Lane
 	c.setHabit(stuck(lane))
@@ -158,7 +161,7 @@ func TestASlowCallKeepsALaneThatItsLastOwnerLeftLate(t *testing.T) {
 
 func TestOverdueLanesOfDeadWorkersAreSharedEvenlyAtOnce(t *testing.T) {
 	for first := range 4 {
-		c := newCrowd(newFixture(t, 512), 256, 4)
+		c := newCrowd(newFixture(t, 512, underSixthRules), 256, 4)
 		dead := []*actor{c.actors[first], c.actors[(first+1)%4]}
 		for _, a := range dead {
 			a.habit = idle

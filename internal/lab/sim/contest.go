@@ -154,8 +154,8 @@ func (a *arena) halfPace() {
 		}
 		return l.End
 	}
-	// One late lane has eight stall ages, counted while the others are on time.
-	const limit = 11 * arenaStallAge
+	// One late lane has a stall age, or eight under earlier rules, counted while the others are on time.
+	limit := a.stallAges(4, 11)
 	for start, quiet := a.Elapsed(), a.Elapsed(); !a.failed() && a.info.Lanes[slow].Owner == s.id && a.Elapsed()-start < 4*limit; a.step() {
 		if a.othersLate(slow) {
 			quiet = a.Elapsed()
@@ -183,10 +183,10 @@ func (a *arena) timedJoins() {
 	holder := idle(0)
 	kept := slices.IndexFunc(a.info.GetLanes(), func(l *wire.GroupLaneInfo) bool { return l.Owner == holder.id })
 	a.rates = slices.Repeat([]int{2}, len(a.rates))
-	// The first member has eight stall ages and the second two, counted while the others are on time.
-	// Each has one more to let go, and the group looks only twice in each.
-	const limit = 15 * arenaStallAge
-	tenure, start := between(a.rand, arenaStallAge, 7*arenaStallAge), a.Elapsed()
+	// Each member has a stall age, counted while the others are on time. Under earlier rules the first has eight and the
+	// second two. Each has up to one more to let go, and the group looks only twice in each.
+	limit := a.stallAges(2+2*faulty, 15)
+	tenure, start := between(a.rand, arenaStallAge, a.stallAges(2, 7)), a.Elapsed()
 	for turn, quiet := 1, start; kept >= 0 && !a.failed() && a.info.Lanes[kept].Committed == 0 && a.Elapsed()-start < 4*limit; a.step() {
 		if a.Elapsed()-start >= time.Duration(turn)*tenure {
 			next := idle(turn)
@@ -199,6 +199,14 @@ func (a *arena) timedJoins() {
 			a.violate(FairLanes, "f members have kept lane %d still for %v", kept, lag)
 		}
 	}
+}
+
+// stallAges returns so many under the seventh rules, and another number under earlier ones.
+func (a *arena) stallAges(now, earlier int) time.Duration {
+	if a.exported.Cluster().Rules() < identity.SeventhRules {
+		now = earlier
+	}
+	return time.Duration(now) * arenaStallAge
 }
 
 func (a *arena) othersLate(than int) bool {

@@ -43,3 +43,13 @@ That argument does not cover sources that know that they are late.
 Only the last was kept, for a case of its own, and its runs also had the credit window's quicker probe. Without spares, liars could stop a backlog for good. More trips gave one run that did not catch up, where it had before.
 
 A statement by f+1 sources that they are late was weighed and not built. A member's consumers share its room for reads, so a hostile member can make honest sources late for its own workers whenever it likes.
+
+It has since been built, for the seventh rules, and [a source states no debt to a member whose other reads delay it](../../decisions/offered-stalls.md). `TestAWorkerKeepsLanesThatItsSourcesSayTheyAreLateWith` covers it. The first two cases above remain.
+
+## When its sources' links are full
+
+**How it showed.** In the simulator's `TwiceTheLinks`, healthy workers shed 2 to 5 lanes for load in four seeds of eight. Frames that queue on a source's link look just like those that queue on the worker's own, so it said that it was behind. The group ignores that only when two thirds of the lanes are late, and as few as one worker of eight was. Its sources stated no debt, since they had sent the events.
+
+**Fix.** A worker does not take late events for its own shortage while f+1 brokers say that they are delayed. No lane was then lost in twelve seeds. Trusting any one of its sources did as well on six seeds, but would let a liar keep lanes at a slow worker.
+
+**Cost.** While brokers are delayed, a worker whose own link is too narrow keeps its lanes until they stall.

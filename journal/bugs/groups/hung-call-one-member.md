@@ -8,6 +8,8 @@
 
 **A first version** passed any such lane. A worker that was stuck in all its lanes then got sound ones in exchange, which two tests of stranded workers caught. So the owner must be on time in at least half of its other lanes. A worker that is stuck as a whole now [states a speed of next to nothing](../../decisions/slow-workers.md). It then sheds all its lanes and gets none in exchange, and those with a hung call are taken as stalled.
 
+**A Kafka consumer that hung kept all its lanes,** since the gateway states no speed for one that finishes nothing. From [the seventh rules](../../decisions/offered-stalls.md#a-group-of-one-member), such a worker loses them after two stall ages, and then rests. `TestAHungWorkerLosesItsLanesToItsColleagues` covers that.
+
 **Cost.** Execution cannot tell a hung call from a very long one, or from a Kafka consumer that has paused a lane. In a group of one member those now lose the lane after eight stall ages, as they do in any other group. A lane that is only slow stays.
 
 **Tests.** `TestALaneWhoseCallHangsGoesToAnotherWorkerOfItsOnlyMember` and `TestAWorkerThatHangsInAllItsLanesLosesThemToAColleague`.

@@ -8,7 +8,7 @@ This is row K10 of the list of known faults. An independent reviewer of the jour
 
 **Cost.** After such a commit, a quick consumer needs up to about 60 fetches to get large answers again.
 
-**What remains.** A consumer whose poll outlasts the stall age still loses its lane, as the group's setting asks, and has that poll's records repeated. `TestAConsumerWhosePollOutlastsTheStallAgeHasNoRecordRepeated` is marked. Commits every 5.2 s kept the lane in `TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline`.
+**What remains.** A consumer whose poll outlasts the stall age still loses its lane, as the group's setting asks, and has that poll's records repeated. `TestAConsumerWhosePollOutlastsTheStallAgeHasNoRecordRepeated` is marked. Commits every 5.2 s kept the lane in `TestSlowPollCostsALaneAndItsCommitOnlyPastTheStallAge`.
 
 **An attempt that is unfinished.** Answers began at 16 records whenever a consumer's lanes changed, and doubled. The marked test then passed, and the two slow consumers handled 1,876 records to commit 1,500. It is not merged, since it changes every consumer's fetches, and neither all the gateway's tests nor a slow stock client were run with it.
 

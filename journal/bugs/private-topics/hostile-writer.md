@@ -14,7 +14,7 @@ A member has sixteen stall ages for a few busy lanes and eight for more, and the
 
 ## The tests
 
-`TestMembersThatPadTheirOwnLanesCannotKeepThemLate`, `TestAMemberWinsNoLanesByFloodingTheOthersForAWhile`, `TestAFloodDuringAnUnevenBacklogCostsHonestWorkersNoLane`, `TestAMemberThatDripsInBusyLanesLosesThemAsSoonAsAnyOthers`, `TestWorkersKeptUnheardInReserveCannotChurnHonestWorkersLanes` and `TestNoFloodHasAnHonestMemberBlamedOrTakesALaneWithinItsPatience`.
+`TestMembersThatPadTheirOwnLanesCannotKeepThemLate`, `TestAMemberWinsNoLanesByFloodingTheOthersForAWhile`, `TestAFloodDuringAnUnevenBacklogCostsHonestWorkersNoLane`, `TestAMemberThatDripsInBusyLanesLosesThemAsSoonAsAnyOthers`, `TestWorkersKeptUnheardInReserveCannotChurnHonestWorkersLanes` and `TestNoFloodHasAnHonestMemberBlamed`.
 
 ## The cost
 

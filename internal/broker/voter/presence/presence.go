@@ -1,7 +1,7 @@
 // Package presence is the broker's end of a worker's session. It answers heartbeats,
-// pushes assignments, and tells the cluster which workers it no longer hears.
+// pushes assignments, and tells the cluster which workers it no longer hears, and which its feeds keep waiting.
 //
-// Nothing here is signed or ordered but the statements of silence. A worker believes
+// Nothing here is signed or ordered but those statements. A worker believes
 // an assignment once f+1 brokers have sent it on their own connections.
 //
 // Once its broker has caught up, the caller passes every block to Executed, in order.
@@ -53,6 +53,7 @@ type Presence struct {
 	callers []*caller
 	meterOf func(wire.MemberID) fair.Meter
 	silence silence
+	debts   debts
 }
 
 // caller is one connection from a worker.
@@ -66,6 +67,7 @@ type caller struct {
 // New starts answering workers.
 func New(config Config) *Presence {
 	p := &Presence{config: config, silence: silence{watches: map[wire.WorkerID]*watch{}, away: config.Away}}
+	p.debts.byWorker = map[wire.WorkerID]*wire.Debt{}
 	p.meterOf = fair.Meters(config.Loop, config.Trust, allowance, allowance)
 	config.Network.Serve(config.Loop, channel.Presence, p.open)
 	return p
@@ -86,8 +88,15 @@ func (p *Presence) Executed(block *state.Executed) {
 		}
 		if !cluster.Votes(p.config.Credential.Member) {
 			p.silence.seatlessAt = p.silence.now
-		} else if silent, unheard := p.silence.accuse(cluster, workers); len(silent)+len(unheard) > 0 {
+			clear(p.debts.byWorker)
+			return
+		}
+		if silent, unheard := p.silence.accuse(cluster, workers); len(silent)+len(unheard) > 0 {
 			p.submit(cluster, recovery, &wire.Silence{Time: steady, Workers: silent, Unheard: wire.PackIDs(unheard...)})
+		}
+		// These go apart, so that both fit a request.
+		if debts := p.debts.state(p.silence.now, cluster, workers); len(debts) > 0 {
+			p.submit(cluster, recovery, &wire.Silence{Time: steady, Debts: debts})
 		}
 	})
 }

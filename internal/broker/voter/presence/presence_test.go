@@ -31,8 +31,11 @@ type broker struct {
 	keys    *identitytest.Keys
 	log     *statetest.Log
 	accused []uint64
-	unheard [][]uint64 // of each statement that lists any
+	unheard [][]uint64    // of each statement that lists any
+	debts   []*wire.Debts // likewise
 	delayed bool
+
+	presence *presence.Presence
 }
 
 func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
@@ -41,7 +44,7 @@ func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
 	trust, credential := identity.NewTrust(b.keys.Cluster), b.keys.Credential(0, identity.Broker)
 	trust.OldestRules = identity.FirstRules
 	process := b.world.Machine(b.keys.Cluster.Member(0).Address).Start(trust, credential)
-	p := presence.New(presence.Config{
+	b.presence = presence.New(presence.Config{
 		Loop: process.Loop, Network: process.Network, Trust: trust, Credential: credential, Log: process.Log,
 		Delayed: func() bool { return b.delayed },
 		Submit: func(r *identity.Request) {
@@ -49,11 +52,14 @@ func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
 			if b.accused = append(b.accused, statement.Workers...); statement.Unheard != nil {
 				b.unheard = append(b.unheard, statement.UnheardIDs())
 			}
+			if debts := new(wire.Debts); len(statement.Debts) > 0 && wire.Decode(statement.Debts, debts) == nil {
+				b.debts = append(b.debts, debts)
+			}
 		},
 	})
 	b.log.Executed = func(_ *control.Decided, outcome *state.Outcome) {
 		outcome.Steady = b.world.Now().UnixNano()
-		p.Executed(&state.Executed{Outcome: outcome})
+		b.presence.Executed(&state.Executed{Outcome: outcome})
 	}
 	return b
 }

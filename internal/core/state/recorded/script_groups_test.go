@@ -141,6 +141,21 @@ func (s *script) callUnheard(w *worker) {
 	s.run(nil, statements...)
 }
 
+// owe has that many brokers say that they keep a worker waiting in all its lanes. In odd ones, all but the first have sent an event more.
+func (s *script) owe(w *worker, brokers wire.MemberID) {
+	var statements []*identity.Request
+	for broker := range brokers {
+		debt := &wire.Debt{Worker: w.id}
+		for _, g := range s.grants(w) {
+			from := max(g.From, w.committed[[2]uint64{uint64(g.Lane), g.Epoch}])
+			debt.Lanes, debt.Offsets = append(debt.Lanes, g.Lane), append(debt.Offsets, from+uint64(min(broker, wire.MemberID(g.Lane%2))))
+		}
+		silence := &wire.Silence{Time: s.State.Time(), Debts: wire.Encode(&wire.Debts{Workers: []*wire.Debt{debt, {Worker: 9999}}})}
+		statements = append(statements, s.groupRequest(s.as(broker, identity.Broker), &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: silence}}))
+	}
+	s.run(nil, statements...)
+}
+
 func (s *script) callSilent(author *identity.Credential, at int64, workers ...uint64) *identity.Request {
 	return s.groupRequest(author, &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: &wire.Silence{Time: at, Workers: workers}}})
 }
@@ -172,6 +187,10 @@ func (s *script) shirking() {
 		s.work(2)
 	}
 	s.workers[0].habit = stalling
+	for brokers := range wire.MemberID(5) {
+		s.owe(s.workers[0], brokers)
+		s.work(1)
+	}
 	s.work(14)
 	s.workers[0].habit = diligent
 	s.join(1, "shirkers", diligent)
