@@ -81,7 +81,11 @@ const (
 )
 
 // Strained reports whether the consumer's own link or processor may be holding its events up.
+// Its sources' full links look the same to it, so it cannot tell while f+1 brokers say that they are delayed.
 func (f *Fetcher) Strained() bool {
+	if quorum.Count(f.sources, func(s *source) bool { return s.status.GetDelayed() }) >= f.witnesses() {
+		return false
+	}
 	queueing := max(f.choice.queueing.Mean, f.Unvouched()-2*f.choice.roundTrip) // the mean shows a wait only once it is over
 	return f.linkFull(f.loop.Now()) || f.lateness.Mean > strainedLateness || queueing > strainedQueueing
 }
