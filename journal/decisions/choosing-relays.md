@@ -98,3 +98,5 @@ At full size, with steps alone, there were 249 hand-overs and acknowledgements w
 ### What is left
 
 A member with two relays, of which one is narrow and the other stalls, is level last. Producers flee the second as soon as they have been sent there.
+
+The hold on floods may bind sooner on real machines than it did here. In a healthy run on the same machines, only the two busiest members were 2 s late for the first 8 s. All their relays sent an equal 98 MB/s, though some later sent 220. No run has tried a looser hold there.
