@@ -136,3 +136,52 @@ func TestAConsumerThatDialsAgainAndDoesNotCommitMayDoSoAsItStartsAgain(t *testin
 		wantCode(t, c.commit(2), nil)
 	})
 }
+
+// kafka-go cannot join again until its fetches are answered, and by then its consumer would have ended.
+func TestAFetchAtAGapIsAnsweredBeforeItsConsumerMissesAHeartbeat(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, make([]tallylog.Event, 3)...)
+		c, next := r.join("c", group), r.dial("c")
+		c.one(0)
+		must(0, c.Close())(t)
+		if records, code := next.fetch(1, 1<<20, 9*time.Second); len(records) > 0 || code != 0 {
+			t.Fatalf("it got %d records and %v", len(records), kerr.ErrorForCode(code))
+		}
+		c.wire = r.dial("c")
+		wantCode(t, c.commit(1), nil)
+		next.one(1)
+	})
+}
+
+func TestATailingReaderOfItsCallerCostsAConsumerThatMaySkipOneStart(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.allowSkips()
+		r.fill(0, make([]tallylog.Event, 3)...)
+		c := r.join("same", group)
+		r.dial("same").one(2)
+		eventually(t, "it is asked to start again", func() bool { c.none(0); return c.heartbeat() != 0 })
+		c.startAgain()
+		r.dial("same").fetch(2, 1, fetchWait) // it is the quicker again
+		records, _ := c.fetch(0, 1, fetchWait)
+		c.only(0, records)
+		if wantCode(t, c.commit(1), nil); len(r.rejected()) > 0 {
+			t.Errorf("%v are rejected", r.rejected())
+		}
+	})
+}
+
+func TestAConsumerThatSeeksAndDialsAgainMayStillSkip(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.allowSkips()
+		r.fill(0, make([]tallylog.Event, 3)...)
+		c := r.join("c", group)
+		r.dial("c").one(1)
+		c.awaitRecall(c.wire)
+		c.startAgain()
+		c.one(2)
+		wantCode(t, c.skipTo(3), nil)
+	})
+}
