@@ -53,3 +53,23 @@ func TestAQueryOfCountlessEmptyEntriesEndsItsConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestQuestionsThatWaitForABlockTakeNoMoreRoomThanOthers(t *testing.T) {
+	const sent = 64
+	r, putOff := newRig(), 0
+	r.servers[0].cfg.Accepted = func() (uint64, bool) { return height + 1, true }
+	ranges := &wire.OffsetsQuery{Lanes: slices.Repeat([]*wire.LaneRange{{}}, 4*identity.MaxLanes)}
+	call := &wire.QueryCall{Query: &wire.Query{Question: &wire.Query_Ranges{Ranges: ranges}}}
+	p := r.Machine("client").Start(identity.NewTrust(r.keys.Cluster), r.keys.Credential(0, identity.Reader))
+	p.Network.Dial(p.Loop, channel.Query, transport.BrokerOf(r.keys.Cluster, 0), func(conn transport.Conn) transport.Handler {
+		for range sent {
+			transport.Send(conn, call)
+		}
+		return transport.Handler{Receive: func(transport.Frame) (func(), error) { return func() { putOff++ }, nil }}
+	}, func(err error) { t.Error(err) })
+	r.RunFor(10 * time.Second)
+	each := len(wire.Encode(call)) * decodedBytes
+	if held := (sent - putOff) * each; held == 0 || held > maxWaiting+each {
+		t.Errorf("the broker holds %d MiB of one member's questions", held>>20)
+	}
+}
