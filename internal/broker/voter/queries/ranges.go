@@ -5,13 +5,12 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/format/lane"
-	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
-// maxUnexecuted is how many of one member's questions about ranges may wait for blocks.
-const maxUnexecuted = 64
+// maxUnexecuted bounds the charges of one member's questions about ranges that wait for blocks. That is 64 small ones.
+const maxUnexecuted = 64 * queryCharge
 
 // unexecuted are questions about lanes' ranges. Each waits until the broker has executed all that it had accepted when
 // that came, which becomes its height. So a quorum's answers cover every acknowledged append, and take no block of their own.
@@ -23,7 +22,13 @@ type unexecuted struct {
 func (s *Server) awaitAccepted(j job) {
 	u, member := &s.unexecuted, j.conn.Peer().Member
 	height, known := s.cfg.Accepted()
-	if !known || quorum.Count(u.jobs, func(other job) bool { return other.conn.Peer().Member == member }) >= maxUnexecuted {
+	held := 0
+	for _, other := range u.jobs {
+		if other.conn.Peer().Member == member {
+			held += other.charge
+		}
+	}
+	if !known || held >= maxUnexecuted {
 		j.putOff()
 		return
 	}
