@@ -24,6 +24,8 @@ const (
 	endsPatience = 2 * time.Second
 	// failurePause is how long an answer with nothing but errors is held back.
 	failurePause = 500 * time.Millisecond
+	// gapPause is the longest that a fetch is held at a gap. kafka-go cannot join again until its fetches are answered.
+	gapPause = 500 * time.Millisecond
 	// firstFetchOfBatches is the first version whose clients read record batches.
 	firstFetchOfBatches = 4
 )
@@ -61,8 +63,9 @@ func (c call) fetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResp
 		return nil
 	}
 	defer c.fetches.begin(lanes)()
+	var gapOver <-chan time.Time
 	for {
-		switch served, failure := c.gather(lanes, min(int(q.MaxBytes), maxFetchBytes)); {
+		switch served, failure, gap := c.gather(lanes, min(int(q.MaxBytes), maxFetchBytes)); {
 		case served:
 			return nil
 		case failure || failed:
@@ -72,9 +75,13 @@ func (c call) fetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResp
 			case <-waiting.Done():
 			}
 			return nil
+		case gap && gapOver == nil:
+			gapOver = time.After(gapPause)
 		}
 		select {
 		case <-c.fetches.woken:
+		case <-gapOver:
+			return nil
 		case <-waiting.Done():
 			return nil
 		}
@@ -169,7 +176,7 @@ func (c call) claim(w wanted) consumer.Claim {
 }
 
 // gather puts what is at hand in the answers.
-func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
+func (c call) gather(lanes []wanted, limit int) (served, failure, gap bool) {
 	f := c.fetches
 	f.batches = f.batches[:0]
 	sent := map[*topic]int{}
@@ -188,6 +195,7 @@ func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 		case admitted:
 			events, err = c.eventsFor(w, claim)
 		case err == nil:
+			gap = true
 			continue
 		default:
 			err = fmt.Errorf("offset %d of lane %d: %w. Give a reader a client.id of its own, or let a consumer seek by 'tallylog group update %s --allow-skips': %w",
@@ -224,7 +232,7 @@ func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 	for t, count := range sent {
 		c.consumers.Of(c.caller(), t.name).Served(count)
 	}
-	return served, failure
+	return served, failure, gap
 }
 
 // permitted cuts some events short where the fetch's group must stop, since they may not have come from its worker.

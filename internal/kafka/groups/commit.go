@@ -43,6 +43,8 @@ type trail struct {
 	lines   []line // the last served comes last
 	wait    wait
 	fetched bool
+	// gapless says that it was last recalled since one connection's gap held up another that left none. That one now has its turn.
+	gapless bool
 	reached uint64 // the highest offset at which the caller is known to have been
 	// A commit has been refused for passing refusedAt, which the group has yet to, if that is not nil.
 	refusedAt *uint64

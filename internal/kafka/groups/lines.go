@@ -55,7 +55,8 @@ func (c *Consumer) Admit(now time.Time, connection uint64, number int32, from ui
 		l.forget()
 		other = false
 	}
-	if next := l.next(connection); !other && (from <= next || allowSkips && next >= l.sent.firstMissing()) {
+	next := l.next(connection)
+	if !other && (from <= next || allowSkips && !l.gapless && next >= l.sent.firstMissing()) {
 		if l.wait.connection == connection {
 			l.wait = wait{}
 		}
@@ -70,7 +71,7 @@ func (c *Consumer) Admit(now time.Time, connection uint64, number int32, from ui
 	insists := l.pause > 0 && l.sentBackTo == l.Committed && from > l.sent.firstMissing()
 	if now.Sub(l.grantedAt) >= l.pause {
 		l.withhold(now)
-		l.recalled = true
+		l.recalled, l.gapless = true, other && from <= next
 	}
 	if insists {
 		return false, ErrGap
