@@ -61,6 +61,7 @@ type catalog struct {
 	info          cached[*view]
 	voted         *sync.Map // its keys are all the names that any user's catalog has seen groups have by vote
 	making        singleflight.Group
+	meant         sync.Map // by each name that a consumer has given alone, the meaning that it first had
 }
 
 func newCatalog(config Config, voted *sync.Map) *catalog {

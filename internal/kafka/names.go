@@ -34,6 +34,12 @@ func parseGroupID(text string) groupID {
 	return groupID{name: text}
 }
 
+// meaning tells a group from every other, past or present.
+type meaning struct {
+	name string
+	id   uint64
+}
+
 // group is what a group.id stands for.
 type group struct {
 	*tallylog.GroupConfig
@@ -89,6 +95,11 @@ func (c *catalog) admit(ctx context.Context, g group) error {
 		return g.is(present.GetId())
 	}
 	used, err := c.usedBefore(ctx, g, present)
+	if !used && err == nil { // before the seventh rules, the cluster kept no names of deleted own groups
+		now := meaning{g.Name, present.GetId()}
+		first, _ := c.meant.LoadOrStore(g.asked.name, now)
+		used = first != now
+	}
 	if used {
 		return g.refusal(fmt.Sprintf("the name %s may have stood for another group", g.asked.name), present.GetId())
 	}
