@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -183,5 +184,19 @@ func TestAConsumerThatSeeksAndDialsAgainMayStillSkip(t *testing.T) {
 		c.startAgain()
 		c.one(2)
 		wantCode(t, c.skipTo(3), nil)
+	})
+}
+
+// A consumer whose connection has broken sends the same requests.
+func TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing(t *testing.T) {
+	known.Limit(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 2)...)
+		c, reader := r.join("same", group), r.dial("same")
+		reader.one(0)
+		reader.one(1)
+		c.commit(2)
+		r.wantCommitted(0)
 	})
 }

@@ -40,3 +40,9 @@ Across sites, each question takes a round trip to a quorum, where sarama's had s
 ## Tests
 
 `TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` took over the two marked tests, for sarama and for a client with no name. `TestEachQuestionAboutAnEndOutsideGroupsIsPutToTheCluster` counted blocks, and gave way to `TestQuestionsAboutEndsTakeNoBlockAndCoverWhatWasJustAcknowledged` and `TestNoEndIsGivenWithoutAQuorum`. The argument's three steps have `TestAQuorumOwnUpToEachBlockOnceAnyoneHasDecidedIt`, `TestRangesNeedAQuorumThatHasExecutedWhatItAccepted` and `TestASettledEndCoversWhatWasAcknowledgedAndExists`.
+
+`TestConsumersQuestionsAboutItsNewLanesShareAnswersAndWaitForNoFetch` became `TestConsumersQuestionsAboutItsNewLanesWaitForNoBlockAndNoFetch`.
+
+## Review
+
+An independent reviewer (a model) read the argument against the code, and found no way to a stale or false end. But each member could have 64 questions of any size wait for a block, which came to 64 MiB where its other queries may take 8. They are now bounded by their size. `TestQuestionsThatWaitForABlockTakeNoMoreRoomThanOthers` failed before.

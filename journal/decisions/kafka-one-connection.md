@@ -37,6 +37,8 @@ Four franz-go consumers with their defaults joined one after another, on 32 lane
 | 5 s | 3.0 s | 1.7 s | 3 | 7 |
 | 2 s | 0.65 s | 0.68 s | 2 | 4 |
 
+A broken connection [costs more](../bugs/kafka/held-at-a-gap.md#what-the-wait-still-costs).
+
 The scripts that had shown the two faults now have a step refused, rightly. The second group's consumer gets nothing, and the first has no repeat. The consumer that begins at offset 100 is never served, and is told so.
 
 ## What no design can help
@@ -56,8 +58,8 @@ The simulation's clients now break their connections, and its reader reads to th
 | `TestTwoGroupsMayShareAClientID` | `TestACallerWorksInOneGroupOfATopicAtATime` |
 | `TestAGroupWithAnEndHoldsUpNoOtherGroupOfItsClientID`, `TestAGroupThatIsAheadCostsNoOtherGroupOfItsClientIDACommit`, `TestARejectionStopsNoOtherGroupOfItsClientID` | That, and `TestNoOtherGroupHoldsUpAConsumerWithItsOwnClientID` |
 | The four whose names end in `FillTheGapThat…Leaps` or `Leapt` | `TestNoReaderOfItsCallerLetsAConsumerLeap` |
-| `TestAReaderOfItsCallerThatIsAheadCostsAConsumerOneCommitAtMost`, `TestReadersAmidWhatAConsumerHasFetchedCostItOneCommitInAll` | `TestReadersWithAConsumersClientIDThatLeaveNoGapAreServedAtOnceAndCostItNothing`, where a reader that is ahead costs none |
-| `TestAConsumerGoesOnFromAmidAnAnswerThatBrokeOff`, `TestAConsumerThatHasCommittedMayGoBackOnANewConnection`, `TestAConsumerThatGoesBackOnANewConnectionHasNoCommitRefused`, `TestFetchesCountOnAnyConnectionAndThroughAnEagerRebalance` | The two of `TestAConsumerThatDialsAgain…`, and `TestFetchesCountThroughAnEagerRebalance` |
-| `TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing` | None, since it is the limit above |
+| `TestReadersWithAConsumersClientIDAreServedAtOnceAndCostItNothing`, `TestAReaderOfItsCallerThatIsAheadCostsAConsumerOneCommitAtMost`, `TestReadersAmidWhatAConsumerHasFetchedCostItOneCommitInAll` | `TestReadersWithAConsumersClientIDThatLeaveNoGapAreServedAtOnceAndCostItNothing`, where a reader that is ahead costs none |
+| `TestAConsumerGoesOnFromAmidAnAnswerThatBrokeOff`, `TestAConsumerThatHasCommittedMayGoBackOnANewConnection`, `TestAConsumerThatGoesBackOnANewConnectionHasNoCommitRefused`, `TestFetchesCountOnAnyConnectionAndThroughAnEagerRebalance`, `TestFetchesCountAcrossConnectionsAndThroughAnEagerRebalance` | The two of `TestAConsumerThatDialsAgain…`, and `TestFetchesCountThroughAnEagerRebalance` |
+| `TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing` | It is back, and marked as the limit above |
 | `TestCommitIsNotCreditedToAnEpochInWhichTheProgramHandledNothing` | `TestCommitFromBeforeALanesGrantIsRefused` shows that a commit counts in the epoch in which it is made, as the manual says |
 | `TestAConsumerWhosePollOutlastsTheStallAgeHasNoRecordRepeated` | `TestSlowPollCostsALaneAndItsCommitOnlyPastTheStallAge` shows the bound |
