@@ -80,6 +80,8 @@ The first cluster refuted the design that the simulator had passed, for three re
 
 The second showed two faults, which I mended afterwards. A spool whose disk was behind refused new events before it slowed the sweep, which left small holes in every lane. And a pass stopped when its lanes had their lead on average, while the quick ones had none.
 
+The question for a third cluster is whether the whole worst day now holds at this load, with [stalls that go by offers](offered-stalls.md) and those two faults mended. It should also show whether the hold on floods is what caps appends after an outage.
+
 ## What remains
 
 - **A sweep of the whole load is hardly quicker than the load** on such machines, beside gathering and delivery. So a long backlog whose spools are lost drains only slowly there. A step took 80 to 290 ms with 16 MiB under way, and the voter's part was a tenth to a third of its time.
