@@ -116,18 +116,15 @@ func LocalIn(m *wire.EventRows, i int) lane.Event {
 // DecodeRows is for those of old events.
 func DecodeRows(m *wire.EventRows) ([]payloads.Row, error) {
 	names, err := DecodeNames(m)
-	if n := len(m.GetAt()); err != nil || len(m.GetTime()) != n || len(m.GetChains()) != n*proof.Size {
+	if n := len(m.GetAt()); err != nil || len(m.GetTime()) != n || len(m.GetHeight()) != n || len(m.GetChains()) != n*proof.Size {
 		return nil, ErrMalformed
 	}
 	rows := make([]payloads.Row, len(m.GetAt()))
 	for i := range rows {
 		rows[i] = payloads.Row{
 			Part:   payloads.Part{Name: names[m.Bundle[i]], At: m.At[i], Length: m.Length[i]},
-			Origin: lane.Origin{Member: wire.MemberID(m.Member[i]), Producer: wire.SessionID(m.Producer[i]), Time: m.Time[i]},
+			Origin: lane.Origin{Member: wire.MemberID(m.Member[i]), Producer: wire.SessionID(m.Producer[i]), Time: m.Time[i], Height: m.Height[i]},
 			Chain:  proof.Hash(m.Chains[i*proof.Size:]), Local: LocalIn(m, i),
-		}
-		if i < len(m.Height) { // a voter of the fourth release sends none
-			rows[i].Origin.Height = m.Height[i]
 		}
 	}
 	return rows, nil
