@@ -15,7 +15,6 @@ import (
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/lab/clock"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/member"
@@ -43,7 +42,6 @@ func TestAForgottenProducerGoesOnOnlyWithRecordsThatAreTooNewToBeRetries(t *test
 
 // A machine that was suspended for a day wakes with its old clock, by which its producer's retry is of the present.
 func TestAForgottenProducersRetryIsNotStoredByAGatewayWhoseClockIsADayBehind(t *testing.T) {
-	known.Bug(t)
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Members: 4, Lanes: 1}, quietly)
 		var ahead atomic.Int64
@@ -58,9 +56,15 @@ func TestAForgottenProducersRetryIsNotStoredByAGatewayWhoseClockIsADayBehind(t *
 				})
 			})
 		}
+		old, id := r.dial("p"), appender.NewProducerID(8)
+		wantCode(t, old.append(dated(time.Now().UnixMilli(), produceRequest(r.newProducerID(), 0, 0, "before"))).ErrorCode, nil)
 		ahead.Store(int64(25 * time.Hour))
+		time.Sleep(time.Minute)
+		wantCode(t, old.append(dated(time.Now().UnixMilli(), produceRequest(id, 0, 5, "retried on its old connection"))).ErrorCode, kerr.UnknownServerError)
 		wantCode(t, r.sendAs(r.newProducerID(), 0, 0, 0, time.Now(), "a new producer's"), nil)
 		wantCode(t, r.sendAs(appender.NewProducerID(7), 0, 0, 5, time.Now(), "retried"), kerr.UnknownServerError)
+		wantCode(t, r.sendAs(appender.NewProducerID(7), 0, 0, 0, time.Now(), "a first batch, retried"), kerr.UnknownServerError)
+		r.wantStored("before", "a new producer's")
 	})
 }
 

@@ -103,7 +103,7 @@ func (r *route) connect(to *wire.StreamInfo) *line {
 		return transport.Handler{Closed: trouble, Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
 			arrived := r.p.loop.Now()
 			cluster := r.p.cfg.Client.Trust.Cluster()
-			results, err := openResults(cluster, m)
+			results, provenAt, err := openResults(cluster, m)
 			if err != nil && stageOf(m).Compare(cluster.Stage()) > 0 {
 				return func() { // it counts as silence
 					l.unproved = cluster
@@ -113,7 +113,7 @@ func (r *route) connect(to *wire.StreamInfo) *line {
 			return func() {
 				if l == r.scout.line {
 					r.greeted(m)
-				} else if err := r.heard(l, m, arrived, results); err != nil {
+				} else if err := r.heard(l, m, arrived, results, provenAt); err != nil {
 					trouble(err)
 				}
 			}, err
@@ -145,8 +145,10 @@ func (r *route) opened() {
 }
 
 // heard takes a relay's message. An error means that the relay is at fault.
-func (r *route) heard(from *line, m *wire.ToProducer, arrived time.Time, results []*wire.BatchResult) error {
-	r.obey(m, arrived)
+func (r *route) heard(from *line, m *wire.ToProducer, arrived time.Time, results []*wire.BatchResult, provenAt int64) error {
+	if r.obey(m, arrived); len(results) > 0 {
+		r.p.cfg.Client.ProvenTime.Store(provenAt)
+	}
 	for _, result := range results {
 		if err := r.p.settle(result); err != nil {
 			return err
@@ -317,27 +319,28 @@ func (r *route) noteLeavingOf(relay *wire.StreamInfo, why reason, details ...any
 
 var errUnlinked = errors.New("the relay sent a result that its proof does not cover")
 
-// openResults returns a message's results, oldest first. Brokers signed for the last,
+// openResults returns a message's results, oldest first, and the time of the last one's block. Brokers signed for that,
 // and each proves the one before it.
-func openResults(c *identity.Cluster, m *wire.ToProducer) ([]*wire.BatchResult, error) {
+func openResults(c *identity.Cluster, m *wire.ToProducer) ([]*wire.BatchResult, int64, error) {
 	if m.Result == nil {
-		return nil, nil
+		return nil, 0, nil
 	}
 	later := new(wire.BatchResult)
-	if _, err := c.OpenProven(proof.KindBatchResult, m.Result, later); err != nil {
-		return nil, err
+	root, err := c.OpenProven(proof.KindBatchResult, m.Result, later)
+	if err != nil {
+		return nil, 0, err
 	}
 	results := []*wire.BatchResult{later}
 	for _, leaf := range slices.Backward(m.Earlier) {
 		if !batch.Follows(later, leaf) {
-			return nil, errUnlinked
+			return nil, 0, errUnlinked
 		}
 		later = new(wire.BatchResult)
 		if err := wire.Decode(leaf, later); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		results = append(results, later)
 	}
 	slices.Reverse(results)
-	return results, nil
+	return results, root.Time, nil
 }

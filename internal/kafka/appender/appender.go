@@ -225,7 +225,8 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 				c.writer, c.sightings = NewWriter(p.Cluster(), r.ProducerID), sightings{}
 			}
 			c.writer.Claim(r, overhead > 0)
-			if r.needsEntry = r.mayBeForgotten(); !p.mayRead(topic) || r.mustMove(p.Cluster().Topic(topic).GetLanes()) {
+			r.needsEntry = r.mayBeForgotten()
+			if r.seemsNew = isRandom(r.ProducerID) && !r.needsEntry; !p.mayRead(topic) || r.mustMove(p.Cluster().Topic(topic).GetLanes()) {
 				c.appender.prints.add(r)
 			}
 		}

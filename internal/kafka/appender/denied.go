@@ -51,7 +51,7 @@ func (p *port) reviewDenials(ctx context.Context, runs []*Run) {
 		kept := batch.Entry(info.Entries[i]).Runs(nil)
 		if k := slices.IndexFunc(kept, r.sameAs); k >= 0 {
 			r.Offset, r.Err = kept[k].Offset, nil
-		} else if slices.ContainsFunc(kept, r.mayOverlap) || !info.Enrolled && r.mayBeForgotten() ||
+		} else if slices.ContainsFunc(kept, r.mayOverlap) || !info.Enrolled && (r.mayBeForgotten() || isRandom(w.producer) && r.isOldAt(p.Core.ProvenTime.Load())) ||
 			r.Rebuilds && info.Wrote { // in whatever lane, and under whatever sequence
 			r.Err = doubted(r.Err)
 		}

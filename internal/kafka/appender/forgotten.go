@@ -21,3 +21,17 @@ const lately = state.WriterGrace / 2
 func (r *Run) mayBeForgotten() bool {
 	return isRandom(r.ProducerID) && (r.Rebuilds || time.Since(time.UnixMilli(records.Millis(&r.Events[0]))).Abs() >= lately)
 }
+
+// isOldAt is the same by a block's time, since this machine's clock may have stood still with its producer's.
+func (r *Run) isOldAt(blockTime int64) bool {
+	return time.Unix(0, blockTime).Sub(time.UnixMilli(records.Millis(&r.Events[0]))) >= lately
+}
+
+// mayBeginUnasked reports whether a run is too new to need the round trip that would show if its writer is forgotten.
+// A new connection has just learnt the cluster's time. On an old one, any retry follows a failure.
+func (l *Line) mayBeginUnasked(r *Run) bool {
+	if r.seemsNew && (r.isOldAt(l.BlockTime) || r.forebears == 0 && l.owed.Contains(r.partition())) {
+		return false
+	}
+	return !r.needsEntry
+}

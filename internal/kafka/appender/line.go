@@ -53,6 +53,8 @@ type Run struct {
 	turnsBack int
 	// needsEntry says that it may have been stored before, even if its writer has no entry.
 	needsEntry bool
+	// seemsNew says that only its date, by this machine's clock, rules that out.
+	seemsNew bool
 	// fixed says that it is refused if a split has moved one of its keys.
 	fixed bool
 	keyed uint32 // the sum of its keyed records, if it Rebuilds
@@ -106,6 +108,9 @@ func (r *Run) partition() partition { return partition{r.ProducerID, r.Topic, r.
 
 // Line is the runs that go through one session. Numbered ones must all be of one connection, and be taken in the order that they came.
 type Line struct {
+	// BlockTime is that of the cluster's last result.
+	BlockTime int64
+
 	waiting    []*Run // to be sent, by arrival
 	arrivals   uint64
 	unanswered int
@@ -157,7 +162,7 @@ func (l *Line) Flow(send func(*Run) (taken bool)) {
 		}
 		if !r.answered && l.mayGo(r) {
 			// This spares a new producer the round trip that would show it to have no entry.
-			if r.Numbered() && (r.Sequence == 0 || r.forebears != 0) && r.replaces == 0 && !r.needsEntry && l.heads(r) && !l.behindOwed(r) {
+			if r.Numbered() && (r.Sequence == 0 || r.forebears != 0) && r.replaces == 0 && l.mayBeginUnasked(r) && l.heads(r) && !l.behindOwed(r) {
 				r.replaces = cmp.Or(r.forebears, batch.NoEntry)
 			}
 			if r.inFlight = send(r); !r.inFlight {
@@ -205,6 +210,7 @@ func (l *Line) Land(r *Run, at Landing) {
 		return
 	}
 	r.turnsBack++
+	r.needsEntry = r.needsEntry || r.seemsNew && r.isOldAt(l.BlockTime)
 	// Behind another that is to go again, the entry is not the one that it will meet.
 	if r.replaces = 0; l.heads(r) {
 		v := l.checkRival(r, r.judge(at, l.behindOwed(r)))

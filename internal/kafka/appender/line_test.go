@@ -143,3 +143,29 @@ func TestARunsDatesHaveEachOfItsTimestamps(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartitionsFirstRunAsksBeforeItBeginsIfItIsARetryOrOldByTheClustersTime(t *testing.T) {
+	l := NewLine()
+	seemingNew := func(partition int32) *Run {
+		r := take(l, 0, partition, 0)
+		r.seemsNew = true
+		return r
+	}
+	first := seemingNew(0)
+	if wantSent(t, l, first); first.replaces != batch.NoEntry {
+		t.Error("a new run takes a round trip more")
+	}
+	l.Land(first, Landing{Err: kerr.RequestTimedOut})
+	retry := seemingNew(0)
+	wantSent(t, l, retry)
+	l.BlockTime = int64(lately)
+	old := seemingNew(1)
+	if wantSent(t, l, old); retry.replaces != 0 || old.replaces != 0 {
+		t.Errorf("a retry replaces %x, and an old run %x", retry.replaces, old.replaces)
+	}
+	l.Land(retry, Landing{TurnedBack: true})
+	l.Land(old, Landing{TurnedBack: true, Enrolled: true})
+	if wantSent(t, l, old); !errors.Is(retry.Err, errForgotten) {
+		t.Errorf("a forgotten writer's retry gets %v", retry.Err)
+	}
+}

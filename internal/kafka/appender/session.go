@@ -77,7 +77,7 @@ func (s *Session) Close(done func()) {
 }
 
 func (s *Session) flow() {
-	if s.line.Waiting() {
+	if s.line.BlockTime = s.client.ProvenTime.Load(); s.line.Waiting() {
 		switch err := s.accepted(); {
 		case err != nil:
 			s.line.Refuse(err)
@@ -164,6 +164,7 @@ func (s *Session) send(r *Run) bool {
 // resolved is called from within the producer, which must be left alone until that returns.
 func (s *Session) resolved(b *producer.Batch) {
 	var failure error
+	s.line.BlockTime = s.client.ProvenTime.Load()
 	for ; len(s.sent) > 0 && s.sent[0].ticket.Batch == b; s.sent = s.sent[1:] {
 		run, ticket := s.sent[0].run, s.sent[0].ticket
 		s.sent[0] = sent{}
