@@ -61,8 +61,8 @@ func (e *errand) useNarrowLinks(ctx context.Context) error {
 	}
 	e.employ(ctx, e.hire("receiver", 1, overLinkOf(10*megabit)))
 	_ = o.send(ctx, largeEvents, 1000<<10) // the record tells
-	_ = e.awaitCommitted(ctx, e.client, e.topic)
-	return e.noteAll(ctx, e.client, received)
+	// The worker's leave would commit what it had not.
+	return cmp.Or(e.awaitCommitted(ctx, e.client, e.topic), e.noteAll(ctx, e.client, received))
 }
 
 // narrowLinksPass: large events are acknowledged, handled and committed, though each takes seconds to pass a client's link.

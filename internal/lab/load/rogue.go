@@ -101,8 +101,8 @@ func (r *rogue) handle(ctx context.Context, b tallylog.Batch) error {
 // harm is the lanes that a rogue holds, or has held since they were last on time.
 type harm map[int]bool
 
-// follow takes a group's next description, and returns how many of those lanes are a second later than nearly all
-// the others. An outage makes every lane late, whoever has it.
+// follow takes a group's next description, and returns how many of those lanes are late. While most others are too,
+// they must be a second later than nearly all of those, since an outage makes every lane late, whoever has it.
 func (h harm) follow(before []tallylog.GroupLane, info *tallylog.GroupInfo) (late int) {
 	rogues := map[uint64]bool{}
 	for _, w := range info.Workers {
@@ -116,9 +116,9 @@ func (h harm) follow(before []tallylog.GroupLane, info *tallylog.GroupInfo) (lat
 		}
 	}
 	slices.Sort(others)
-	shared := others[len(others)*95/100]
-	if shared < lateAfter {
-		shared = 0
+	var shared time.Duration
+	if others[len(others)/2] >= lateAfter {
+		shared = others[len(others)*95/100]
 	}
 	for i, l := range info.Lanes {
 		if h[i] && l.Lag >= shared+lateAfter {

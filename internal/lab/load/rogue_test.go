@@ -52,3 +52,15 @@ func TestARogueIsBlamedOnlyForMoreThanTheLatenessThatAllLanesShare(t *testing.T)
 		}
 	}
 }
+
+func TestAFewLateLanesOfOthersHideNoneOfARoguesHarm(t *testing.T) {
+	const honest, rogue, late = 1, 2, 5 * time.Second
+	lanes := func(n int, owner uint64, lag time.Duration) []tallylog.GroupLane {
+		return slices.Repeat([]tallylog.GroupLane{{Owner: owner, Lag: lag}}, n)
+	}
+	info := &tallylog.GroupInfo{Workers: []tallylog.GroupWorker{{ID: rogue, Name: roguePrefix + "1.1"}}}
+	info.Lanes = slices.Concat(lanes(64, honest, 0), lanes(6, honest, late), lanes(30, rogue, late))
+	if got := (harm{}).follow(nil, info); got != 30 {
+		t.Errorf("%d lanes are harmed", got)
+	}
+}

@@ -108,7 +108,7 @@ type Lag struct {
 	Events uint64
 	// LateLanes counts the lanes with an event that had waited a second or more, and
 	// HarmedLanes those of them that a rogue has held since they were last on time. While
-	// other lanes are late too, those count only if they are a second later still.
+	// most other lanes are late too, those count only if they are a second later still.
 	LateLanes, HarmedLanes int
 }
 

@@ -178,3 +178,17 @@ func TestARunWithoutItsProducersRecordsShowsAnOutageThatNeverEnds(t *testing.T) 
 		t.Errorf("outages %v", o)
 	}
 }
+
+func TestAnOutageThatFarOutlastsTheTimetablesExcusesNoLateLanes(t *testing.T) {
+	r := judgedAfter(t, 100, func(l *record.Load) {
+		l.Groups["g"].RogueGrants = []uint64{1}
+		l.Lags = []record.Lag{{At: 35 * time.Second, Group: "g", LateLanes: 26}}
+		l.Sent.DueBySecond = append(l.Sent.DueBySecond, make([]uint64, 39)...)
+		for at := time.Duration(0); at < 40*time.Second; at += ms {
+			l.Sent.AckedByMilli = append(l.Sent.AckedByMilli, at < 6*time.Second || at >= 30*time.Second)
+		}
+	}, `faults=[{at="6s", for="3s", do="freeze", targets=["broker-0", "broker-2", "broker-3"]}]`, "duration=40s", `groups.0.rogues=[{member=1, workers=1, habit="idle"}]`)
+	if !strings.Contains(strings.Join(r.Problems, " "), "not contained") {
+		t.Errorf("rogues %v, problems %q", r.Rogues, r.Problems)
+	}
+}

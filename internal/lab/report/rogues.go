@@ -109,11 +109,23 @@ func (b *builder) disturbances(group string) (ds disturbances) {
 		ds = slices.Concat(b.brokerChanges(), b.cutOffWorkers(group))
 	}
 	for _, o := range b.silences() {
-		if b.scenario.OutsideFaults || b.planned(o) {
-			ds = append(ds, span{time.Duration(o.At), time.Duration(o.At + o.Length)})
+		from, to := time.Duration(o.At), time.Duration(o.At+o.Length)
+		if b.scenario.OutsideFaults {
+			ds = append(ds, span{from, to})
+		} else if b.planned(o) {
+			ds = append(ds, span{from, b.plannedEnd(from, to)})
 		}
 	}
 	return ds
+}
+
+// plannedEnd cuts an outage short where it outlasts the timetable's by over recoverWithin, or a fault would excuse itself.
+func (b *builder) plannedEnd(from, to time.Duration) time.Duration {
+	back := to
+	for back > from && !b.scenario.LacksQuorum(back-time.Millisecond, back) {
+		back -= time.Millisecond
+	}
+	return min(to, back+recoverWithin)
 }
 
 // brokerChanges has the moments at which an honest broker went or came back.
