@@ -274,27 +274,38 @@ func (c churner) commit(worker uint64, number uint32, from, to uint64, edit func
 	return c.ask(&wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}})
 }
 
-func TestOnShortDisksNoCommitPushesOutAnEvent(t *testing.T) {
-	for name, edit := range map[string]func(*wire.Commit){
-		"padding": func(c *wire.Commit) { c.Vouchers = append(c.Vouchers, &wire.Signed{Body: make([]byte, 50_000)}) },
-		"rejections": func(c *wire.Commit) {
-			for l, i := c.Lanes[0], uint64(100); i > 0; i-- {
-				l.Rejections = append(l.Rejections, &wire.Rejection{Offset: l.Offset - i, Reason: strings.Repeat("x", 200)})
-			}
-		},
-	} {
-		c := votedChurner(quietTopic())
-		c.room = megabyte
-		c.Append(slices.Repeat([]lane.Fields{event(0, "x")}, 2000)...)
-		worker := c.join().GetGroup().GetWorker()
-		for at := uint64(0); at < 2000; at += 100 {
-			if result := c.commit(worker, 0, at, at+100, edit); result.Refusal != nil || result.GetGroup().Lanes[0].To == 0 {
-				t.Fatalf("%s: a commit gets %v", name, result)
-			}
-			restart(t, c.Log)
+var bulkyCommits = map[string]struct {
+	edit   func(*wire.Commit)
+	needed bool // by its events
+}{
+	"padding": {func(c *wire.Commit) { c.Vouchers = append(c.Vouchers, &wire.Signed{Body: make([]byte, 50_000)}) }, false},
+	"rejections": {func(c *wire.Commit) {
+		for l, i := c.Lanes[0], uint64(100); i > 0; i-- {
+			l.Rejections = append(l.Rejections, &wire.Rejection{Offset: l.Offset - i, Reason: strings.Repeat("x", 200)})
 		}
-		idleWithRoom(c.Log, c.room, 2*time.Minute)
-		if start, bytes := keptOf(c.Log, 1); start > 0 || bytes < 5*megabyte/2 {
+	}, true},
+}
+
+// keptAfterCommits is keptOf a quiet topic on short disks, once 2,000 more events are committed.
+func keptAfterCommits(t *testing.T, l *statetest.Log, edit func(*wire.Commit)) (start, bytes uint64) {
+	t.Helper()
+	c := votedChurner(l)
+	c.room = megabyte
+	c.Append(slices.Repeat([]lane.Fields{event(0, "x")}, 2000)...)
+	worker := c.join().GetGroup().GetWorker()
+	for at := uint64(0); at < 2000; at += 100 {
+		if result := c.commit(worker, 0, at, at+100, edit); result.Refusal != nil || result.GetGroup().Lanes[0].To == 0 {
+			t.Fatalf("a commit gets %v", result)
+		}
+		restart(t, l)
+	}
+	idleWithRoom(l, c.room, 2*time.Minute)
+	return keptOf(l, 1)
+}
+
+func TestOnShortDisksNoCommitPushesOutAnEvent(t *testing.T) {
+	for name, tc := range bulkyCommits {
+		if start, bytes := keptAfterCommits(t, quietTopic(), tc.edit); start > 0 || bytes < 5*megabyte/2 {
 			t.Errorf("%s: %d events are gone, and %d bytes are kept", name, start, bytes)
 		}
 	}
@@ -315,10 +326,10 @@ func TestLanesThatAreLetGoUnaskedStopBeforeTheDisksFill(t *testing.T) {
 }
 
 // inSharedSends gives topic 2 one event in each of some sends that have thousands for topic 1.
-func inSharedSends() *statetest.Log {
-	l := newLog(noGroups, threeTopics, retain(10*time.Second, 4*megabyte, 100_000), func(c *wire.Cluster) {
+func inSharedSends(edits ...func(*wire.Cluster)) *statetest.Log {
+	l := newLog(append(edits, noGroups, threeTopics, retain(10*time.Second, 4*megabyte, 100_000), func(c *wire.Cluster) {
 		c.Topics[1].RetentionBytes, c.Topics[1].RetentionAge = megabyte, int64(time.Hour)
-	})
+	})...)
 	for range 40 {
 		l.Append(append(slices.Repeat([]lane.Fields{event(0, "busy")}, 3000), lane.Fields{Lane: lane.ID{Topic: 2}})...)
 		idle(l, time.Second)
@@ -385,5 +396,20 @@ func TestAQuietTopicLosesNothingToABusyOneThoughDisksAreShort(t *testing.T) {
 	idleWithRoom(l, megabyte/2, 2*time.Minute)
 	if start, _ := keptOf(l, 2); start > 0 {
 		t.Errorf("its first lane lost %d events", start)
+	}
+}
+
+// Brokers of two releases execute these rules side by side, so this loss must stay until the vote.
+func TestUnderTheSixthRulesShortDisksStillPushOutEventsForCommitsAndSharedSends(t *testing.T) {
+	sixth := func(c *wire.Cluster) { c.Rules = uint32(identity.SixthRules) }
+	for name, tc := range bulkyCommits {
+		if start, bytes := keptAfterCommits(t, quietTopic(sixth), tc.edit); (start > 0) != tc.needed || tc.needed && bytes > 5*megabyte/2 {
+			t.Errorf("%s: %d events are gone, and %d bytes are kept", name, start, bytes)
+		}
+	}
+	l := inSharedSends(sixth)
+	idleWithRoom(l, megabyte/2, 10*time.Second)
+	if _, bytes := keptOf(l, 2); bytes > 5*megabyte/4 {
+		t.Errorf("after shared sends it keeps %d bytes", bytes)
 	}
 }
