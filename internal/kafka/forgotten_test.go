@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/lab/clock"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/member"
@@ -40,27 +41,42 @@ func TestAForgottenProducerGoesOnOnlyWithRecordsThatAreTooNewToBeRetries(t *test
 	})
 }
 
+// aDayBehind returns a gateway, and a connection that it has served, once the brokers' clocks have gone a day ahead of its own.
+func aDayBehind(t *testing.T) (*rig, *wire) {
+	r := newRig(t, tallytest.Config{Members: 4, Lanes: 1}, quietly)
+	var ahead atomic.Int64
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for m := range 4 {
+		must(0, r.cluster.StopBroker(m))(t)
+		settings := must(config.LoadBroker(filepath.Join(filepath.Dir(r.cluster.Profile(m)), member.BrokerFile)))(t)
+		running.Go(func() {
+			_ = madeup.Machine(t).RunBroker(t.Context(), settings, slog.New(slog.DiscardHandler), func(h *server.Host) { // the sends show that it ran
+				h.Loop = clock.Stepped{Loop: h.Loop, Ahead: &ahead}
+			})
+		})
+	}
+	old := r.dial("p")
+	wantCode(t, old.append(dated(time.Now().UnixMilli(), produceRequest(r.newProducerID(), 0, 0, "before"))).ErrorCode, nil)
+	ahead.Store(int64(25 * time.Hour))
+	time.Sleep(time.Minute)
+	return r, old
+}
+
+// The old connection stands for one on which the retry had just come when its gateway was suspended or cut off.
+func TestAPartitionsFirstBatchIsNotStoredAgainByARetryThatWasADayUnderWay(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		_, old := aDayBehind(t)
+		wantCode(t, old.append(dated(time.Now().UnixMilli(), produceRequest(appender.NewProducerID(8), 0, 0, "retried"))).ErrorCode, kerr.UnknownServerError)
+	})
+}
+
 // A machine that was suspended for a day wakes with its old clock, by which its producer's retry is of the present.
 func TestAForgottenProducersRetryIsNotStoredByAGatewayWhoseClockIsADayBehind(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Members: 4, Lanes: 1}, quietly)
-		var ahead atomic.Int64
-		var running sync.WaitGroup
-		t.Cleanup(running.Wait)
-		for m := range 4 {
-			must(0, r.cluster.StopBroker(m))(t)
-			settings := must(config.LoadBroker(filepath.Join(filepath.Dir(r.cluster.Profile(m)), member.BrokerFile)))(t)
-			running.Go(func() {
-				_ = madeup.Machine(t).RunBroker(t.Context(), settings, slog.New(slog.DiscardHandler), func(h *server.Host) { // the sends show that it ran
-					h.Loop = clock.Stepped{Loop: h.Loop, Ahead: &ahead}
-				})
-			})
-		}
-		old, id := r.dial("p"), appender.NewProducerID(8)
-		wantCode(t, old.append(dated(time.Now().UnixMilli(), produceRequest(r.newProducerID(), 0, 0, "before"))).ErrorCode, nil)
-		ahead.Store(int64(25 * time.Hour))
-		time.Sleep(time.Minute)
-		wantCode(t, old.append(dated(time.Now().UnixMilli(), produceRequest(id, 0, 5, "retried on its old connection"))).ErrorCode, kerr.UnknownServerError)
+		r, old := aDayBehind(t)
+		wantCode(t, old.append(dated(time.Now().UnixMilli(), produceRequest(appender.NewProducerID(8), 0, 5, "retried on its old connection"))).ErrorCode, kerr.UnknownServerError)
 		wantCode(t, r.sendAs(r.newProducerID(), 0, 0, 0, time.Now(), "a new producer's"), nil)
 		wantCode(t, r.sendAs(appender.NewProducerID(7), 0, 0, 5, time.Now(), "retried"), kerr.UnknownServerError)
 		wantCode(t, r.sendAs(appender.NewProducerID(7), 0, 0, 0, time.Now(), "a first batch, retried"), kerr.UnknownServerError)
