@@ -245,16 +245,20 @@ func TestAFullDiskThatHasEveryKeptEventMissesNoHistory(t *testing.T) {
 // New events get five eighths of a small disk, and that is the size and one more event. So each burst goes through one at a time.
 func TestDisksOfTwiceTheSizeOutlastBurstsOfLargeEvents(t *testing.T) {
 	t.Parallel()
-	burstOnDisksOfTwiceTheSize(t, 2*time.Minute)
+	burstOnDisksOfTwiceTheSize(t, 1, 2*time.Minute)
 }
 
 func TestDisksOfTwiceTheSizeGoOnWithinHalfAMinuteOfABurst(t *testing.T) {
 	known.Bug(t)
-	burstOnDisksOfTwiceTheSize(t, 30*time.Second)
+	for seed := uint64(1); seed <= 8 && !t.Failed(); seed++ { // about one in four is in time
+		burstOnDisksOfTwiceTheSize(t, seed, 30*time.Second)
+	}
 }
 
-func burstOnDisksOfTwiceTheSize(t *testing.T, limit time.Duration) {
-	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 8 << 20, CheckpointBytes: 2 << 20})
+func burstOnDisksOfTwiceTheSize(t *testing.T, seed uint64, limit time.Duration) {
+	l := startSeeded(t, 4, seed, func(c *wire.Cluster) {
+		c.Settings = &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 8 << 20, CheckpointBytes: 2 << 20}
+	})
 	for _, n := range l.Nodes {
 		n.Machine.Disk.SetCapacity(16 << 20)
 	}

@@ -44,8 +44,12 @@ func startLoaded(t *testing.T, n int, settings *wire.Settings) *loaded {
 }
 
 func startLoadedWith(t testing.TB, n int, edit func(*wire.Cluster)) *loaded {
+	return startSeeded(t, n, 1, edit)
+}
+
+func startSeeded(t testing.TB, n int, seed uint64, edit func(*wire.Cluster)) *loaded {
 	keys := identitytest.New(n, 1, func(c *wire.Cluster) { c.Groups = nil }, edit)
-	l := &loaded{Cluster: brokertest.Start(t, keys.Cheap(), 1), t: t}
+	l := &loaded{Cluster: brokertest.Start(t, keys.Cheap(), seed), t: t}
 	core, _ := l.Client(0, identity.Producer)
 	producer.Open(producer.Config{Client: core}, time.Minute, func(p *producer.Producer, _ error) { l.producer = p })
 	l.Await("the producer opens", 5*time.Second, func() bool { return l.producer != nil })

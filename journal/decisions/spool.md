@@ -82,9 +82,30 @@ The second showed two faults, which I mended afterwards. A spool whose disk was 
 
 The question for a third cluster is whether the whole worst day now holds at this load, with [stalls that go by offers](offered-stalls.md) and those two faults mended. It should also show whether the hold on floods is what caps appends after an outage.
 
+It ran `3f64eb58` once through each scenario. Other tenants took 69 to 105 cores, and no run had a violation.
+
+| Run | Goal | Result |
+|---|---|---|
+| `late.toml` | Level in 10 s, and acknowledgements' p99 under 500 ms | Under a second's load behind after 10.8 s, and usual after 14 s. It drained at up to 1,480,000/s, and acknowledgements' p99 was 212 ms. No lane was lost |
+| `brief-day.toml` | Usual 10 s after the outage | 9 s, and it passed. Beside the two liars, the steady p99 was 113 ms |
+| `worst.toml` | Passes, and is usual within 20 s of each upset | **It failed, but delivered everything.** Usual 17 s after the rush, 13 s after the freeze, and 21 s after every server was killed |
+| Healthy: `00f8e015`, this build, and this with the hold on floods at 6 for 2.75 | | p50 and p99 of 37 and 86, 58 and 105, and 51 and 96 ms, with 69, 105 and 92 cores stolen |
+
+The worst day failed in two ways. Healthy workers lost 6 of 4,096 lanes, 13 to 16 s after the kill ended, two for stalling and four at a deadline. And the lab did not count hostile workers as contained until after that kill. Neither is traced. In every upset but the late start, events waited to be acknowledged and not to be delivered, so appends are now the limit. They drain at 490,000 to 620,000/s, while voters' loops for execution, intake and order reach 0.9 of a core.
+
+The slow start that the hold on floods was suspected of did not recur, so that run decided nothing. The healthy runs follow the stolen cores, and cannot show whether this build is slower. On one machine it costs the same. These ran in turn on 32 cores, with the manual's commands:
+
+| Load | Build | p99 | µs an event, for all processes |
+|---|---|---|---|
+| 100,000/s | `00f8e015` | 294, 96, 99 | 210, 206, 211 |
+| | `c21b979b` | 149, 105, 105 | 203, 212, 213 |
+| 40,000/s, with stores | `00f8e015` | 95, 40, 39 | 437, 396, 397 |
+| | `1056b92b` | 56, 44, 38 | 427, 404, 386 |
+
 ## What remains
 
 - **A sweep of the whole load is hardly quicker than the load** on such machines, beside gathering and delivery. So a long backlog whose spools are lost drains only slowly there. A step took 80 to 290 ms with 16 MiB under way, and the voter's part was a tenth to a third of its time.
+- In the simulator, a backlog of ten memories drains at 6 times the load, but after every server is killed at only 1.1 times, against a goal of 3. Its test passes on disks that are three times as quick (3.8 times). The sweep's writes seem to starve owners' reads.
 - The sweep spills what it brings, though owners will soon read it. Spilling new events first, and a shorter lead, would save that write and read.
 - Single events still come from a store at about 6 MB/s on such machines. Whether the limit is the turn or the megabyte for each write was not measured.
 - With under about 16 KiB of memory a lane, chunks are spilled small, and a backlog drained at 1.3 times the load where it drained at 6 with 64 KiB.

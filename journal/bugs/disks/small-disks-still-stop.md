@@ -18,7 +18,7 @@ The 2 of 8 had the first of the attempts below in it. Those disks hold the size 
 
 **Attempts that failed.** [Earlier ones](vote-frees-too-little.md) only moved the size at which disks stop. A checkpoint for an open step that is past the size, or for an open chapter of repeated batches, gained nothing that we could see. Letting new events take three quarters of the room for mending made all 8 runs stop for good.
 
-**Tests.** `TestDisksOfTwiceTheSizeOutlastBurstsOfLargeEvents` now allows two minutes, as its siblings do, where it allowed 30 s. Appends still wait for longer than that, so `TestDisksOfTwiceTheSizeGoOnWithinHalfAMinuteOfABurst` keeps the old limit, and is marked.
+**Tests.** `TestDisksOfTwiceTheSizeOutlastBurstsOfLargeEvents` now allows two minutes, as its siblings do, where it allowed 30 s. Appends still wait for longer than that, so `TestDisksOfTwiceTheSizeGoOnWithinHalfAMinuteOfABurst` keeps the old limit, and is marked. Its one seed came to pass by luck, while five of the first seven still failed, so it plays eight.
 
 **Cost.** A shortened segment is smaller than its name says, so a start on a small disk looks at each one's size. A disk that cannot hold the size and one more event still stops.
 
