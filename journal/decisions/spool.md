@@ -91,7 +91,9 @@ It ran `3f64eb58` once through each scenario. Other tenants took 69 to 105 cores
 | `worst.toml` | Passes, and is usual within 20 s of each upset | **It failed, but delivered everything.** Usual 17 s after the rush, 13 s after the freeze, and 21 s after every server was killed |
 | Healthy: `00f8e015`, this build, and this with the hold on floods at 6 for 2.75 | | p50 and p99 of 37 and 86, 58 and 105, and 51 and 96 ms, with 69, 105 and 92 cores stolen |
 
-The worst day failed in two ways. Healthy workers lost 6 of 4,096 lanes, 13 to 16 s after the kill ended, two for stalling and four at a deadline. And the lab did not count hostile workers as contained until after that kill. Neither is traced. In every upset but the late start, events waited to be acknowledged and not to be delivered, so appends are now the limit. They drain at 490,000 to 620,000/s, while voters' loops for execution, intake and order reach 0.9 of a core.
+The worst day failed in two ways. Healthy workers lost 6 of 4,096 lanes, 13 to 16 s after the kill ended, two for stalling and four at a deadline. That is not traced. And the lab never counted hostile workers as contained, since up to a quarter of all lanes had an event uncommitted for a second throughout, even while delivery's p99 was 150 ms. That count rose and fell every 9 s, which looks like commits that come about a second apart, and not like hostile workers. The lanes that those had made late fell from 238 to none within 12.5 s. The check is unchanged.
+
+In every upset but the late start, events waited to be acknowledged and not to be delivered, so appends are now the limit. They drain at 490,000 to 620,000/s, while voters' loops for execution, intake and order reach 0.9 of a core.
 
 The slow start that the hold on floods was suspected of did not recur, so that run decided nothing. The healthy runs follow the stolen cores, and cannot show whether this build is slower. On one machine it costs the same. These ran in turn on 32 cores, with the manual's commands:
 
