@@ -28,8 +28,10 @@ type Copied struct {
 // Copy gives one archive all that it lacks of another, or has only damaged. It checks what it copies, and goes on past faults.
 func Copy(ctx context.Context, from, to bucket.Bucket, chain *identity.Chain, progress func(done, total uint64)) (copied []Copied, _ []error) {
 	topics, faults := openAll(ctx, from, chain)
-	if _, err := from.Folders(ctx); errors.Is(err, bucket.ErrRefused) {
-		faults = append(faults, fmt.Errorf("the copy may lack a topic that %s does not name, so run it again with a key that may list the source: %w", topicsObject, err))
+	listed, _ := listedTopics(ctx, from) // openAll has told of any failure
+	absent := func(err error) bool { return errors.Is(err, bucket.ErrNotFound) }
+	if _, err := headedBeyond(ctx, from, listed, absent); errors.Is(err, bucket.ErrRefused) {
+		faults = append(faults, fmt.Errorf("the copy may lack a topic that %s does not name, so run it again with a key that may list and read all of the source: %w", topicsObject, err))
 	}
 	v := &verifier{faults: faults, tick: ticker(topics, progress)}
 	for _, t := range slices.DeleteFunc(topics, (*Topic).keptNothing) {

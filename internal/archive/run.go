@@ -136,7 +136,7 @@ func Topics(ctx context.Context, b bucket.Bucket, c *identity.Cluster, m wire.Me
 		return nil, err
 	}
 	if search {
-		more, err := headedBeyond(ctx, b, names)
+		more, err := headedBeyond(ctx, b, names, outOfSight)
 		if names = append(names, more...); err != nil {
 			return nil, err
 		}

@@ -54,9 +54,9 @@ func list(ctx context.Context, b bucket.Bucket, more ...string) error {
 
 // headedBeyond returns the topics that have a head, apart from some. A list is written after a head, so a kill can leave it short,
 // as can a service without conditional puts and the archivers of earlier releases. A key that may only get objects has to go by it.
-func headedBeyond(ctx context.Context, b bucket.Bucket, known []string) (names []string, _ error) {
+func headedBeyond(ctx context.Context, b bucket.Bucket, known []string, passOver func(error) bool) (names []string, _ error) {
 	folders, err := b.Folders(ctx)
-	if err != nil && !outOfSight(err) {
+	if err != nil && !passOver(err) {
 		return nil, fmt.Errorf("cannot tell which topics the archive has: %w", err)
 	}
 	for _, name := range folders {
@@ -66,7 +66,7 @@ func headedBeyond(ctx context.Context, b bucket.Bucket, known []string) (names [
 		stored, err := folder{b, name}.get(ctx, headObject, 0, maxObject)
 		if err == nil && !namesAnother(stored, name) || errors.Is(err, bucket.ErrUnreadable) {
 			names = append(names, name)
-		} else if err != nil && !outOfSight(err) {
+		} else if err != nil && !passOver(err) {
 			return nil, err
 		}
 	}
@@ -94,7 +94,7 @@ func openAll(ctx context.Context, b bucket.Bucket, chain *identity.Chain) (topic
 	if err != nil {
 		faults = append(faults, fmt.Errorf("this is no whole archive: %w", err))
 	}
-	headed, unseen := headedBeyond(ctx, b, names)
+	headed, unseen := headedBeyond(ctx, b, names, outOfSight)
 	if names = append(names, headed...); unseen != nil {
 		faults = append(faults, unseen)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -67,5 +68,25 @@ func TestOnlyAFolderWithAHeadThatMayBeItsOwnIsATopic(t *testing.T) {
 		c.wantWhole(c.archive(b), 0)
 		b.objects["refunds/head"] = []byte("damaged")
 		wantError(c, c.verify(b), "refunds/head")
+	})
+}
+
+// partSighted is a bucket as a key sees it that may list, but not get what is under refunds.
+type partSighted struct{ *memory }
+
+func (b partSighted) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if strings.HasPrefix(name, "refunds/") {
+		return nil, bucket.ErrRefused
+	}
+	return b.memory.Get(ctx, name, offset, length)
+}
+
+func TestACopyFailsIfItsKeyMayNotSeeWhetherAFolderIsATopic(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(1)
+		b, to := c.archive(newMemory()), newMemory()
+		b.objects["refunds/head"] = []byte("of a topic that the list lacks")
+		wantError(c, c.copy(partSighted{b}, to), "may lack a topic")
+		c.wantWhole(to, 0)
 	})
 }
