@@ -47,6 +47,7 @@ maxUnavailable: {voter: 0, store: 1, relay: 1, gateway: 1, archiver: 1}
 defaults:
   all:
     # More lines for the server's TOML file, such as cache_bytes: 1GiB, and more flags for its command.
+    # A flag replaces the chart's own of that name.
     # With audit_log: /dev/stdout, the audit log joins the pod's, which the node rotates.
     settings: {}
     flags: []

@@ -14,3 +14,5 @@
 **Tests.** `TestNoFlagDropsAValueThatItIsGiven` tries every flag of every command, and the script `usage` has the two commands above.
 
 **Cost.** An alias or script that overrides a flag by repeating it now exits with 2. The lab's command is unchanged.
+
+**A regression.** The Helm chart put a server's `flags` after its own, so a values file could override `--advertise` or `--metrics`. That pod would now have exited at each start. The chart leaves out any flag of its own that `flags` names, and a gateway in the chart's test has one.

@@ -35,6 +35,17 @@
 {{- end }}
 {{- end }}
 
+{{- /* A command refuses a repeated flag, so each of the server's flags replaces the chart's of that name. */}}
+{{- define "tallylog.commandLine" -}}
+{{- $given := list }}
+{{- range .server.flags }}{{ $given = append $given (splitList "=" (toString .) | first) }}{{ end }}
+{{- $own := list }}
+{{- range include "tallylog.arguments" . | fromYamlArray }}
+{{- if not (and (hasPrefix "--" .) (has (splitList "=" . | first) $given)) }}{{ $own = append $own . }}{{ end }}
+{{- end }}
+{{- concat $own .server.flags | toJson }}
+{{- end }}
+
 {{- define "tallylog.podSpec" -}}
 {{- $s := .server }}
 {{- $secrets := dict "identity" $s.secret "tls" $s.tlsSecret "s3" (include "tallylog.s3Secret" .) }}
@@ -68,7 +79,7 @@ topologySpreadConstraints:
 containers:
   - name: tallylog
     image: {{ print (required "give the value image.repository" .Values.image.repository) ":" (.Values.image.tag | default .Chart.AppVersion) | quote }}
-    args: {{ concat (include "tallylog.arguments" . | fromYamlArray) $s.flags | toJson }}
+    args: {{ include "tallylog.commandLine" . }}
     env:
       - {name: XDG_CACHE_HOME, value: /cache}
       - name: GOMEMLIMIT

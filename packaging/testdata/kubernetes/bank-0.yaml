@@ -4,7 +4,7 @@ stores:
 relays:
   a: {address: "bank-0-relay-a.test:7400", secret: relay, service: {type: LoadBalancer}}
 gateways:
-  a: {address: "bank-0-gateway-a.test:7400", secret: gateway, tlsSecret: kafka-tls}
+  a: {address: "bank-0-gateway-a.test:7400", secret: gateway, tlsSecret: kafka-tls, flags: [--metrics, "0.0.0.0:7450"]}
   b: {address: "bank-0-gateway-b.test:7400", secret: gateway, tlsSecret: kafka-tls, usersSecret: kafka-users}
 archivers:
   disk: {secret: archiver, volumes: {archive: {size: 1Gi, storageClass: slow}}}
