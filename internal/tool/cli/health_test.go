@@ -106,9 +106,6 @@ func TestEveryAccountOfHealthIsTheSameAndTrue(t *testing.T) {
 
 			if tr.spare < 0 {
 				w.run(func(context.Context) error { _ = w.append(unread); return nil })
-				w.eventually("an append that waits", "true", func() string {
-					return fmt.Sprint(regexp.MustCompile(`\ntallylog_relay_trip_seconds [2-9]\.\d+\n`).MatchString(w.get(0, "/metrics")))
-				})
 			}
 			w.expectAlerts(tr)
 			if tr.spare > 0 {
@@ -234,10 +231,7 @@ func summaryOfMetrics(metrics string) string {
 	for _, match := range regexp.MustCompile(`\ntallylog_problems\{kind="(\w+)"\} [1-9]`).FindAllStringSubmatch(metrics, -1) {
 		kinds = append(kinds, match[1])
 	}
-	var sound int
-	_, count, _ := strings.Cut(metrics, "\ntallylog_voters_with_room ")
-	_, _ = fmt.Sscan(count, &sound)
-	return summary(sound-3, kinds)
+	return summary(int(figure(metrics, "voters_with_room"))-3, kinds)
 }
 
 func (w *watched) byConsole() func() string {
@@ -254,15 +248,31 @@ func (w *watched) byConsole() func() string {
 	}
 }
 
+// appendWaits goes by the bytes too, since an idle relay's empty bundles wait as well.
+func appendWaits(metrics string) bool {
+	return figure(metrics, "relay_trip_seconds") >= 2 && figure(metrics, "relay_outstanding_bytes") > 0
+}
+
+func figure(metrics, name string) (value float64) {
+	_, rest, _ := strings.Cut(metrics, "\ntallylog_"+name+" ")
+	_, _ = fmt.Sscan(rest, &value)
+	return value
+}
+
 // expectAlerts has Prometheus apply the rules to bank-0's metrics, as if they stayed as they are for 20 minutes.
 func (w *watched) expectAlerts(tr trouble) {
+	var metrics string
+	w.eventually("the metrics", tr.summary(), func() string {
+		if metrics = w.get(0, "/metrics"); tr.spare < 0 && !appendWaits(metrics) {
+			return "no append that waits"
+		}
+		return summaryOfMetrics(metrics)
+	})
 	if _, err := exec.LookPath("promtool"); err != nil {
 		w.t.Log("the alerts are not checked:", err)
 		return
 	}
 	type object = map[string]any
-	var metrics string
-	w.eventually("the metrics", tr.summary(), func() string { metrics = w.get(0, "/metrics"); return summaryOfMetrics(metrics) })
 	var series, firing []object
 	for _, match := range regexp.MustCompile(`(?m)^(tallylog_\S+) ([-.\de+]+)$`).FindAllStringSubmatch(metrics, -1) {
 		if !regexp.MustCompile(`timestamp|sync_seconds|lag_seconds|clock|stage|kind="relay"`).MatchString(match[1]) { // which depend on time, on the machine and on relays

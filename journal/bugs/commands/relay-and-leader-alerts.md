@@ -13,3 +13,5 @@
 The same tester found [two troubles that no account of health showed](ready-with-hung-disk.md).
 
 **Found by** an independent tester of the operator's tools (a model), on real processes.
+
+**A flaky test.** The case "two dead stores" of `TestEveryAccountOfHealthIsTheSameAndTrue` once lacked `TallylogRelaySlow` under the race detector. It took a long trip for a sign that its append had reached the relay, but an idle relay's empty bundle waits too. If that had waited for 2 s, the test read the metrics before any bytes were outstanding. Delaying the append until then gave the same failure. The test now waits for both figures, in the very metrics that it hands to Prometheus. The alert was right.
