@@ -21,3 +21,14 @@
 **Cost.** Each call to a disk takes a lock twice, which was not measured. `status` dials each relay twice. It still knows only of relays whose streams are open, so one that stays cut off is left to its own probe and alert, like one that was stopped. Brokers could remember closed streams' addresses, but every operator would then go on dialling machines that had been given up.
 
 **What is open.** So `status --check` passes again about 30 s after a relay has lost every broker, while that relay still runs. The marked `TestARelayThatStaysCutOffStaysAProblem` shows it. One that still reaches two brokers of four stayed named for all of a 40 s cut.
+
+**Why it stays open.** A relay is in no configuration, and nothing retires one but stopping it. Brokers see the same silence whether it was stopped for good or cut off, so nothing that the cluster holds today tells the two apart. Each way to tell them needs more than a small change.
+
+| Option | Why not yet |
+|---|---|
+| Keep naming every relay that has gone | Each one that was retired, or moved to another address, would fail `status --check` for ever |
+| Have a relay say goodbye when it is stopped | One that was killed, lost with its machine or is of an earlier release says none. Only a new command could clear its alarm |
+| Remember the addresses, dial them, and name only those that answer with a problem | It would pass the marked test. But operators would dial addresses that were given up, and a relay that is cut off from them too would still pass for retired |
+| List each member's relays in the configuration, as its stores are | This is the whole cure, since the member then says which should run. It needs new rules, and a step whenever a relay is added or removed |
+
+Meanwhile the relay's own `/ready` fails. `status` also names a member that has stores and no standalone relay left.
