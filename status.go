@@ -77,6 +77,7 @@ const (
 	ProblemLeader        ProblemKind = health.ProblemLeader        // no f+1 brokers name the same leader
 	ProblemRetention     ProblemKind = health.ProblemRetention     // a group's uncommitted events keep expired history on the disks
 	ProblemArchive       ProblemKind = health.ProblemArchive       // an archive does that, or is over five minutes behind
+	ProblemHeld          ProblemKind = health.ProblemHeld          // a topic's sends, or some members', wait for room on the disks
 	ProblemLost          ProblemKind = health.ProblemLost          // a quorum lack the same events; only an admin is shown this
 	ProblemRules         ProblemKind = health.ProblemRules         // the cluster or this program is due for an upgrade
 	ProblemReadingKey    ProblemKind = health.ProblemReadingKey    // writes to a private topic wait for a reader's key

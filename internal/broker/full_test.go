@@ -663,6 +663,11 @@ func TestAHeldBackTopicTakesItsWaitingEventsOnceItsGroupHasGone(t *testing.T) {
 	if l.RunFor(5 * time.Minute); done() || l.status(0).DiskLow {
 		t.Fatalf("the last send has an outcome: %v, and the disk is full: %v", done(), l.status(0).DiskLow)
 	}
+	problems := func() string { return fmt.Sprint(l.judgedBesideBadStores().Problems) }
+	const held = "all sends to topic other wait"
+	if !strings.Contains(problems(), held) {
+		t.Errorf("status shows only %s", problems())
+	}
 	next := control.Unchanged(l.Keys.Cluster)
 	next.Groups = nil
 	l.Carry(next, 0, 1, 2)
@@ -672,4 +677,5 @@ func TestAHeldBackTopicTakesItsWaitingEventsOnceItsGroupHasGone(t *testing.T) {
 			t.Fatalf("send %d has the offsets %v: %v", i, offsets, err)
 		}
 	}
+	l.Await("status says no more that sends wait", 5*time.Second, func() bool { return !strings.Contains(problems(), held) })
 }

@@ -47,7 +47,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 	}
 	if o := b.outlook.Load(); o != nil {
 		status.DiskFullIn = int64(o.firstFullIn(usage, stores, b.cfg.Trust.Cluster().Config.GetSettings()))
-		status.Archives = o.latest.Archives
+		status.Archives, status.HeldSends = o.latest.Archives, o.latest.Held
 		for _, g := range o.latest.Groups {
 			if g.Holding {
 				status.HeldBy = append(status.HeldBy, g.Name)

@@ -72,11 +72,14 @@ func TestOnShortDisksListsOfLanesStopTheWriterThatAddsThemUntilThereIsRoom(t *te
 	if r := retentionOf(l, 2); taken == 0 || taken > 5 || r.BesideBytes > before+megabyte/4 || !slices.Equal(r.HeldWriters, []uint32{0}) {
 		t.Errorf("%d sends were taken, and from %d bytes beside its size the topic has come to %v", taken, before, r)
 	}
+	if held := idle(l, time.Second).Figures.Held; len(held) != 1 || held[0].Topic != 2 || held[0].All || !slices.Equal(held[0].Writers, []uint32{0}) {
+		t.Errorf("status is told of %v", held)
+	}
 	if !sends(t, l, other, quiet) {
 		t.Error("another member's send waits")
 	}
-	if l.Room = ample; !sends(t, l, eager, quiet) {
-		t.Error("the disks have room, and the send still waits")
+	if l.Room = ample; !sends(t, l, eager, quiet) || idle(l, time.Second).Figures.Held != nil {
+		t.Error("the disks have room, and the send still waits, or is said to")
 	}
 	wantAllKept(t, l, 2)
 }

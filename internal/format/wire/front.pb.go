@@ -501,8 +501,9 @@ type BrokerStatus struct {
 	Lacking            []byte                 `protobuf:"bytes,120,opt,name=lacking,proto3" json:"lacking,omitempty"`                    // an encoded Lost: what it has failed to get, with what is voted lost already. Only admins get it
 	// By seat, a bit for each of that member's stores, or else for its broker, that it has no connection to pull from.
 	// It is empty if the broker lists stores, which pull in its place.
-	Unreached []uint32   `protobuf:"varint,160,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
-	Problems  []*Problem `protobuf:"bytes,170,rep,name=problems,proto3" json:"problems,omitempty"` // none from a broker of an earlier release
+	Unreached []uint32     `protobuf:"varint,160,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	Problems  []*Problem   `protobuf:"bytes,170,rep,name=problems,proto3" json:"problems,omitempty"` // none from a broker of an earlier release
+	HeldSends []*HeldSends `protobuf:"bytes,180,rep,name=held_sends,json=heldSends,proto3" json:"held_sends,omitempty"`
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -869,6 +870,13 @@ func (x *BrokerStatus) GetProblems() []*Problem {
 	return nil
 }
 
+func (x *BrokerStatus) GetHeldSends() []*HeldSends {
+	if x != nil {
+		return x.HeldSends
+	}
+	return nil
+}
+
 func (x *BrokerStatus) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
@@ -1049,6 +1057,67 @@ func (x *StoreCondition) GetProblems() []*Problem {
 	return nil
 }
 
+// HeldSends is a topic to which sends wait for room on the disks.
+type HeldSends struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	All           bool                   `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	Writers       []uint32               `protobuf:"varint,3,rep,packed,name=writers,proto3" json:"writers,omitempty"` // the members that wait in any case
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldSends) Reset() {
+	*x = HeldSends{}
+	mi := &file_front_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldSends) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldSends) ProtoMessage() {}
+
+func (x *HeldSends) ProtoReflect() protoreflect.Message {
+	mi := &file_front_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldSends.ProtoReflect.Descriptor instead.
+func (*HeldSends) Descriptor() ([]byte, []int) {
+	return file_front_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HeldSends) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
+}
+
+func (x *HeldSends) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+func (x *HeldSends) GetWriters() []uint32 {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
 // LateGroup has lanes whose oldest uncommitted event is past its stall age.
 type LateGroup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1061,7 +1130,7 @@ type LateGroup struct {
 
 func (x *LateGroup) Reset() {
 	*x = LateGroup{}
-	mi := &file_front_proto_msgTypes[5]
+	mi := &file_front_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1142,7 @@ func (x *LateGroup) String() string {
 func (*LateGroup) ProtoMessage() {}
 
 func (x *LateGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_front_proto_msgTypes[5]
+	mi := &file_front_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1155,7 @@ func (x *LateGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateGroup.ProtoReflect.Descriptor instead.
 func (*LateGroup) Descriptor() ([]byte, []int) {
-	return file_front_proto_rawDescGZIP(), []int{5}
+	return file_front_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LateGroup) GetName() string {
@@ -1122,7 +1191,7 @@ type BrokerLink struct {
 
 func (x *BrokerLink) Reset() {
 	*x = BrokerLink{}
-	mi := &file_front_proto_msgTypes[6]
+	mi := &file_front_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1203,7 @@ func (x *BrokerLink) String() string {
 func (*BrokerLink) ProtoMessage() {}
 
 func (x *BrokerLink) ProtoReflect() protoreflect.Message {
-	mi := &file_front_proto_msgTypes[6]
+	mi := &file_front_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1216,7 @@ func (x *BrokerLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerLink.ProtoReflect.Descriptor instead.
 func (*BrokerLink) Descriptor() ([]byte, []int) {
-	return file_front_proto_rawDescGZIP(), []int{6}
+	return file_front_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BrokerLink) GetBroker() uint32 {
@@ -1209,7 +1278,7 @@ const file_front_proto_rawDesc = "" +
 	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\x12!\n" +
 	"\fown_revision\x18( \x01(\x04R\vownRevision\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\xd8\f\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\x8d\r\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -1264,7 +1333,9 @@ const file_front_proto_rawDesc = "" +
 	"\bunlisted\x18g \x01(\x04R\bunlisted\x12\x18\n" +
 	"\alacking\x18x \x01(\fR\alacking\x12\x1d\n" +
 	"\tunreached\x18\xa0\x01 \x03(\rR\tunreached\x12.\n" +
-	"\bproblems\x18\xaa\x01 \x03(\v2\x11.tallylog.ProblemR\bproblems\x12\x1d\n" +
+	"\bproblems\x18\xaa\x01 \x03(\v2\x11.tallylog.ProblemR\bproblems\x123\n" +
+	"\n" +
+	"held_sends\x18\xb4\x01 \x03(\v2\x13.tallylog.HeldSendsR\theldSends\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +
@@ -1300,7 +1371,11 @@ const file_front_proto_rawDesc = "" +
 	"\aSERVING\x10\x01\x12\b\n" +
 	"\x04SLOW\x10\x02\x12\b\n" +
 	"\x04FULL\x10\x03\x12\f\n" +
-	"\bUNLISTED\x10\x04\"K\n" +
+	"\bUNLISTED\x10\x04\"M\n" +
+	"\tHeldSends\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x10\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\x12\x18\n" +
+	"\awriters\x18\x03 \x03(\rR\awriters\"K\n" +
 	"\tLateGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05lanes\x18\x02 \x01(\rR\x05lanes\x12\x14\n" +
@@ -1326,7 +1401,7 @@ func file_front_proto_rawDescGZIP() []byte {
 }
 
 var file_front_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_front_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_front_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_front_proto_goTypes = []any{
 	(BrokerStatus_State)(0),   // 0: tallylog.BrokerStatus.State
 	(StoreCondition_State)(0), // 1: tallylog.StoreCondition.State
@@ -1335,44 +1410,46 @@ var file_front_proto_goTypes = []any{
 	(*ResultHeading)(nil),     // 4: tallylog.ResultHeading
 	(*BrokerStatus)(nil),      // 5: tallylog.BrokerStatus
 	(*StoreCondition)(nil),    // 6: tallylog.StoreCondition
-	(*LateGroup)(nil),         // 7: tallylog.LateGroup
-	(*BrokerLink)(nil),        // 8: tallylog.BrokerLink
-	(*SignedRequest)(nil),     // 9: tallylog.SignedRequest
-	(*Evidence)(nil),          // 10: tallylog.Evidence
-	(*RelayQuery)(nil),        // 11: tallylog.RelayQuery
-	(*Proven)(nil),            // 12: tallylog.Proven
-	(*MembersChange)(nil),     // 13: tallylog.MembersChange
-	(*RelayNews)(nil),         // 14: tallylog.RelayNews
-	(*Recovery)(nil),          // 15: tallylog.Recovery
-	(*Link)(nil),              // 16: tallylog.Link
-	(*ArchiveStanding)(nil),   // 17: tallylog.ArchiveStanding
-	(*ProposalInfo)(nil),      // 18: tallylog.ProposalInfo
-	(*Problem)(nil),           // 19: tallylog.Problem
+	(*HeldSends)(nil),         // 7: tallylog.HeldSends
+	(*LateGroup)(nil),         // 8: tallylog.LateGroup
+	(*BrokerLink)(nil),        // 9: tallylog.BrokerLink
+	(*SignedRequest)(nil),     // 10: tallylog.SignedRequest
+	(*Evidence)(nil),          // 11: tallylog.Evidence
+	(*RelayQuery)(nil),        // 12: tallylog.RelayQuery
+	(*Proven)(nil),            // 13: tallylog.Proven
+	(*MembersChange)(nil),     // 14: tallylog.MembersChange
+	(*RelayNews)(nil),         // 15: tallylog.RelayNews
+	(*Recovery)(nil),          // 16: tallylog.Recovery
+	(*Link)(nil),              // 17: tallylog.Link
+	(*ArchiveStanding)(nil),   // 18: tallylog.ArchiveStanding
+	(*ProposalInfo)(nil),      // 19: tallylog.ProposalInfo
+	(*Problem)(nil),           // 20: tallylog.Problem
 }
 var file_front_proto_depIdxs = []int32{
-	9,  // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
-	10, // 1: tallylog.FrontCall.accuse:type_name -> tallylog.Evidence
-	11, // 2: tallylog.FrontCall.relays:type_name -> tallylog.RelayQuery
-	12, // 3: tallylog.FrontReply.result:type_name -> tallylog.Proven
+	10, // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
+	11, // 1: tallylog.FrontCall.accuse:type_name -> tallylog.Evidence
+	12, // 2: tallylog.FrontCall.relays:type_name -> tallylog.RelayQuery
+	13, // 3: tallylog.FrontReply.result:type_name -> tallylog.Proven
 	5,  // 4: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
-	13, // 5: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
-	14, // 6: tallylog.FrontReply.relays:type_name -> tallylog.RelayNews
-	15, // 7: tallylog.FrontReply.recoveries:type_name -> tallylog.Recovery
-	16, // 8: tallylog.FrontReply.link:type_name -> tallylog.Link
+	14, // 5: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
+	15, // 6: tallylog.FrontReply.relays:type_name -> tallylog.RelayNews
+	16, // 7: tallylog.FrontReply.recoveries:type_name -> tallylog.Recovery
+	17, // 8: tallylog.FrontReply.link:type_name -> tallylog.Link
 	0,  // 9: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
-	8,  // 10: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
-	7,  // 11: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
-	17, // 12: tallylog.BrokerStatus.archives:type_name -> tallylog.ArchiveStanding
-	18, // 13: tallylog.BrokerStatus.proposals:type_name -> tallylog.ProposalInfo
+	9,  // 10: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
+	8,  // 11: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
+	18, // 12: tallylog.BrokerStatus.archives:type_name -> tallylog.ArchiveStanding
+	19, // 13: tallylog.BrokerStatus.proposals:type_name -> tallylog.ProposalInfo
 	6,  // 14: tallylog.BrokerStatus.stores:type_name -> tallylog.StoreCondition
-	19, // 15: tallylog.BrokerStatus.problems:type_name -> tallylog.Problem
-	1,  // 16: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
-	19, // 17: tallylog.StoreCondition.problems:type_name -> tallylog.Problem
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 15: tallylog.BrokerStatus.problems:type_name -> tallylog.Problem
+	7,  // 16: tallylog.BrokerStatus.held_sends:type_name -> tallylog.HeldSends
+	1,  // 17: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
+	20, // 18: tallylog.StoreCondition.problems:type_name -> tallylog.Problem
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_front_proto_init() }
@@ -1401,7 +1478,7 @@ func file_front_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_front_proto_rawDesc), len(file_front_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,7 @@ const (
 	ProblemRecovery      = "recovery"
 	ProblemLeader        = "leader"
 	ProblemRetention     = "retention"
+	ProblemHeld          = "held"
 	ProblemArchive       = "archive"
 	ProblemLost          = "lost"
 	ProblemRules         = "rules"
@@ -86,6 +87,11 @@ func (s *Report) clusterProblems(cluster *identity.Cluster) []Problem {
 	for _, group := range s.HeldBy {
 		topic := cluster.Topic(wire.TopicID(cluster.Group(group).GetTopic()))
 		add(ProblemRetention, "group %s keeps expired events of topic %s on the disks: run its workers, or delete it", group, topic.GetName())
+	}
+	for _, t := range cluster.Config.GetTopics() {
+		if whose := s.heldSends(cluster, t.Id); whose != "" {
+			add(ProblemHeld, "the disks are short, so %s to topic %s wait: see tallylog topic describe %[2]s", whose, t.Name)
+		}
 	}
 	for _, a := range s.Archives {
 		if advice := a.advice(); advice != "" {
