@@ -2,6 +2,7 @@ package feed
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -26,6 +27,7 @@ func (k Keeper) Survey(s *spoollink.Survey, done func(spoollink.Holdings)) {
 			done(spoollink.Holdings{})
 			return
 		}
+		f.silence = silence{}
 		f.spool.Need(s.Needs)
 		held := spoollink.Holdings{Capacity: f.spool.Capacity(), Room: f.spool.Room(), Lanes: make([]spoollink.Holding, len(s.Late))}
 		for i, id := range s.Late {
@@ -33,6 +35,29 @@ func (k Keeper) Survey(s *spoollink.Survey, done func(spoollink.Holdings)) {
 		}
 		done(held)
 	})
+}
+
+// abandonAfter is how long blocks may come with no survey. An outage does not count, since the spool is most wanted after one.
+const abandonAfter = 10 * time.Second
+
+// silence is the time since the sweep's last survey.
+type silence struct {
+	lasted, withBlocks time.Duration
+	height             uint64
+}
+
+// tendUnsurveyed stands in for a voter that is away, or has gone back to a release with no sweep.
+// The spool would otherwise keep what is committed or deleted, in files that count as free and never shrink.
+func (f *Feed) tendUnsurveyed() {
+	s := &f.silence
+	if s.lasted += statusPeriod; s.height != f.block.Height {
+		s.height, s.withBlocks = f.block.Height, s.withBlocks+statusPeriod
+	}
+	if s.withBlocks >= abandonAfter {
+		f.spool.Clear()
+	} else if s.lasted > time.Second && s.lasted%time.Second == 0 {
+		f.spool.Fit()
+	}
 }
 
 func (k Keeper) holding(id lane.ID) spoollink.Holding {

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 	"github.com/tallyway/tallylog/internal/storage/spool"
 )
@@ -112,5 +113,46 @@ func TestAnOwnerWaitsForWhatTheSweepHasPromisedButNotForEver(t *testing.T) {
 	}
 	if r.RunFor(sweepPatience + 2*statusPeriod); p.lastPart().GetEnd() != 10 {
 		t.Errorf("after the sweep had stopped, it was sent up to %d", p.lastPart().GetEnd())
+	}
+}
+
+// A voter of the sixth release sends its stores blocks, and no survey.
+func TestASpoolIsEmptiedIfBlocksComeWithNoSurveyButOutlastsAnOutage(t *testing.T) {
+	r := lateRig(t)
+	r.refill(r.step(0, 10, false))
+	play := func(span time.Duration, surveyed bool) (memory int64) {
+		for range span / statusPeriod {
+			if r.append(100, 0); surveyed {
+				r.survey(0)
+			}
+			r.RunFor(statusPeriod)
+		}
+		memory, _ = r.feed.spool.Bytes()
+		return memory
+	}
+	play(time.Minute, true)
+	r.RunFor(10 * time.Minute)
+	if play(2*time.Second, false); r.feed.spool.Held(firstLane).Next(0) != 0 {
+		t.Errorf("after an outage, the spool has only %v", r.feed.spool.Held(firstLane))
+	}
+	if memory := play(time.Minute, false); memory > 0 {
+		t.Errorf("after a minute with no word of commits, the spool has %d bytes", memory)
+	}
+}
+
+func TestASpoolsFilesGiveWayThoughNoSurveyComes(t *testing.T) {
+	room, folder := int64(1<<30), spool.In(simhost.New(1).Machine("store").Start(nil, nil).Disk)
+	r := newRig(t, Config{Spool: spool.Config{Memory: 64 << 10, Folder: folder, Room: func() int64 { return room }}})
+	r.append(100, 0)
+	r.survey(0)
+	for range 20 {
+		r.append(10_000, 0)
+		r.RunFor(statusPeriod)
+	}
+	_, before := r.feed.spool.Bytes()
+	room = 0
+	r.RunFor(2 * time.Second)
+	if _, after := r.feed.spool.Bytes(); before == 0 || after > 0 {
+		t.Errorf("the files had %d bytes, and have %d on a disk with no room", before, after)
 	}
 }

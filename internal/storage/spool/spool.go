@@ -103,8 +103,7 @@ func (s *Spool) shelfOf(id lane.ID) *shelf {
 	return nil
 }
 
-// Need takes each lane's lowest offset that a group has yet to commit, and drops all else. Call it
-// about once a second, since it also fits the files to the disk.
+// Need takes each lane's lowest offset that a group has yet to commit, and drops all else. It ends with Fit.
 func (s *Spool) Need(needs lane.Table[uint64]) {
 	for id := range needs {
 		if i, found := s.find(id); !found {
@@ -115,6 +114,11 @@ func (s *Spool) Need(needs lane.Table[uint64]) {
 		s.needOf(t, needs[t.id])
 		return len(t.lanes) == 0
 	})
+	s.Fit()
+}
+
+// Fit sizes the files to the disk's room. Since they count as free, it must run about once a second.
+func (s *Spool) Fit() {
 	s.fitDisk()
 	s.spill()
 }
