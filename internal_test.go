@@ -23,6 +23,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
@@ -286,6 +287,19 @@ func TestBatchesShrinkAfterACutOnlyAsFarAsThatShortensCalls(t *testing.T) {
 		if first != c.first || other != c.other || next(0) != c.settle {
 			t.Errorf("%s: %d events, %d in another lane, and %d in the end", name, first, other, next(0))
 		}
+	}
+}
+
+// A burst or a pause leaves a full batch, and each of the lane's next f+1 owners is cut off in it.
+func TestAWorkerThatKnowsItsPaceBeginsNoCallThatOutlastsTheStallAge(t *testing.T) {
+	known.Limit(t)
+	const each, deadline, stallAge = 20 * time.Millisecond, 10 * time.Second, 5 * time.Second
+	var sizes batchSizes
+	for i := range 100 {
+		sizes.handled(0, 1+i%3, time.Duration(1+i%3)*each, deadline)
+	}
+	if takes := time.Duration(min(sizes.most(0), defaultMaxBatch)) * each; takes > stallAge {
+		t.Errorf("its next call may take %v", takes)
 	}
 }
 

@@ -42,7 +42,7 @@ A lane is late from half the stall age, and has a clock from then until it is on
 Sources cannot tell whether a handler is slow for a good reason. So the clock also runs back in two cases, neither of which f members can bring about:
 
 1. **Lateness is shared,** because over f members are behind and at most f keep up, or all are behind. That covers an outage of a database, and an overloaded group. It does not cover a lane that is twice as late as an honest member's, or one that, like its worker's lanes together, gets under an eighth of the usual work while others work.
-2. **The lane has a backlog that is nobody's fault, and it or its worker gains.** It has one after it was withheld, shared lateness, or had no owner, and just after an outage. That lasts four times the lane's age then, and at least eight stall ages.
+2. **The lane has a backlog that is nobody's fault, and it or its worker gains.** It has one after it was withheld, shared lateness, or had no owner, and just after an outage. That lasts four times the lane's age then, and at least eight stall ages. If the lane stands still while its worker advances most of its late ones, [its call may hang](../bugs/groups/hung-call-in-backlog.md), and its clock runs at an eighth of the pace.
 
 ### Why three stall ages
 
@@ -102,12 +102,13 @@ These demanded the patience that the bound forbids.
 - `TestNoMixOfMembersLetsHostileOwnersPassTheBoundsOrHarmHonestOnes`, `TestMembersThatTimeTheirJoinsCannotKeepALaneLate`, `TestEvenOneStalledLaneMovesInTheEnd` and the simulator's contests have the new, lower bounds.
 - `TestNoFloodHasAnHonestMemberBlamed` succeeds `TestNoFloodHasAnHonestMemberBlamedOrTakesALaneWithinItsPatience`. It, `TestHonestTroubleIsNotPunished`, `TestAFloodedLaneMovesOnWithoutItsMemberBeingHeldBack` and `TestALaneThatNobodyCanAdvanceBlamesNobodyAndMovesEverLess` allow a hard lane's first f+1 moves, and still allow no blame.
 - `TestSlowPollCostsALaneAndItsCommitOnlyPastTheStallAge` succeeds `TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline`.
-- Four tests and one case of the earlier judge's excuses now run under the sixth rules. Four tests of workers, which are about sessions and deadlines, have a stall age of two minutes.
+- `TestLanesAreOnTimeSoonAfterAnAttackAndStaySo` allows workers that flap just under the limit 21 s, where it allowed 15. In return, none of their events may wait a stall age.
+- Three tests and one case of the earlier judge's excuses now run only under the sixth rules. That case is also a marked limit of the seventh. Four tests of workers, which are about sessions and deadlines, have a stall age of two minutes.
 
 ## What it costs, and what remains
 
 - A call or a Kafka poll that takes longer than the stall age is cut off, where one such lane used to have 40 s. Java's default consumer can take 8 s to its first commit in a new lane, so its group needs a stall age of 10 s. A flooded lane moves f+1 times in its first 20 s, where it used to stay for 80.
-- After an outage or shared lateness, a hostile worker that gains on its other lanes can leave one standing for as long as the backlog may last.
+- After an outage or shared lateness, a hostile worker that gains on its other lanes one by one can leave one standing for as long as the backlog may last.
 - While honest brokers are short, one hostile broker can give its workers eight stall ages.
 - A writer whose flood really slows over f members' other lanes makes lateness shared. Hostile owners may then be twice as late as those.
 - A member that rewinds many of its own lanes at an honest source can slow its others there. With f hostile brokers that would make them withheld. No test tries it.

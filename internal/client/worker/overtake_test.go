@@ -59,17 +59,14 @@ func wantLanesKeptThough(t *testing.T, late func(broker, place int) bool) *clust
 func playLateSources(t *testing.T, late func(broker, place int) bool, edits ...func(*wire.Cluster)) (*cluster, []*member) {
 	c := start(t, 4, 100*time.Millisecond, edits...)
 	var held []uint32
-	var members []*member
 	for id, n := range c.Nodes {
 		n.Kill()
 		c.Restart(wire.Seat(id), func(b *broker.Config) {
-			b.Network = lateLanes{b.Network, func(lane uint32) bool {
-				return slices.Contains(held, lane) && members[1].held[lane] == nil && late(id, slices.Index(held, lane))
-			}}
+			b.Network = lateLanes{b.Network, func(lane uint32) bool { return slices.Contains(held, lane) && late(id, slices.Index(held, lane)) }}
 		})
 		c.Await("every broker votes", 10*time.Second, c.AllVoting)
 	}
-	members = c.settle(2)
+	members := c.settle(2)
 	held = slices.Sorted(maps.Keys(members[0].held))
 	c.RunFor(15 * time.Second)
 	return c, members

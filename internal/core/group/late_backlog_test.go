@@ -1,10 +1,12 @@
 package group
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // Full links keep every worker behind, and bring some lanes nothing at all.
@@ -45,5 +47,54 @@ func TestTroubleThatAllShareTakesNoPatienceFromAFewLanesThatGetNothing(t *testin
 				t.Errorf("%d lanes were taken", fleet.moves(wire.Cause_CAUSE_STALL))
 			}
 		})
+	}
+}
+
+// afterOutage stops every worker for a minute. They then catch up in half of one, but for one that gains slowly
+// and has the given habit. It returns for how long that worker's first lane goes on standing still.
+func afterOutage(t *testing.T, habitOf func(lanes []*wire.Grant, c *crowd) habit) (stood time.Duration) {
+	c := newFleet(t, 64, 1, 1, 1, 1, 1, 1, 1)
+	c.setHabit(stuck())
+	c.run(time.Minute)
+	c.setHabit(atMost(6 * usualRate))
+	owner := c.of(6)[0]
+	lanes := slices.Clone(c.grants(owner.client))
+	owner.habit = habitOf(lanes, c)
+	first := c.lanes()[lanes[0].Lane]
+	for at := first.Committed; first.Committed == at && stood < 10*time.Minute; stood += blockPeriod {
+		c.step()
+	}
+	return stood
+}
+
+// The others take 30 s to catch up, and then a late lane has up to eight stall ages.
+const afterOutageBound = 75 * time.Second
+
+func TestACallThatHangsAfterAnOutageIsNotCoveredByItsWorkersOtherLanes(t *testing.T) {
+	t.Parallel()
+	stood := afterOutage(t, func(lanes []*wire.Grant, _ *crowd) habit {
+		return func(lane uint32, committed, end uint64) (uint64, bool) {
+			if lane == lanes[0].Lane {
+				return committed, false
+			}
+			return atMost(11*usualRate/4)(lane, committed, end)
+		}
+	})
+	if t.Logf("it stood for %v", stood); stood > afterOutageBound {
+		t.Errorf("the bound is %v", afterOutageBound)
+	}
+}
+
+// It looks like a slow Kafka consumer, which TestWorkersThatGoThroughABacklogLaneByLaneKeepTheirLanes protects.
+func TestAWorkerThatGainsLaneByLaneCannotKeepTheLastStanding(t *testing.T) {
+	known.Limit(t)
+	stood := afterOutage(t, func(lanes []*wire.Grant, c *crowd) habit {
+		return func(lane uint32, committed, end uint64) (uint64, bool) {
+			turn := 1 + int(c.env.Elapsed/int64(time.Second)/2)%(len(lanes)-1)
+			return min(end, committed+uint64(oneIf(lane == lanes[turn].Lane)*len(lanes))*5*usualRate/2), false
+		}
+	})
+	if stood > afterOutageBound {
+		t.Errorf("it stood for %v", stood)
 	}
 }

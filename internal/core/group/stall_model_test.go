@@ -178,8 +178,13 @@ func (c *contest) startFlood(few int) {
 func (c *contest) flood(t *testing.T, few int) {
 	c.startFlood(few)
 	for since := time.Duration(0); since < 3*time.Minute; since += blockPeriod {
-		if c.step(); c.blamesAnHonestMember() {
+		if c.step(); c.blamesAnHonestMember() || since == c.stallAge && c.honestLosses() > 0 {
 			t.Fatalf("after %v, honest workers have lost %d lanes, and the penalties are %v", since, c.honestLosses(), c.describe().Penalties)
+		}
+	}
+	for _, r := range c.records {
+		if (r.Cause == wire.Cause_CAUSE_STALL || r.Cause == wire.Cause_CAUSE_DEADLINE) && c.rates[r.Lane] == usualRate {
+			t.Fatalf("a lane with no flood was taken: %v", r)
 		}
 	}
 	t.Logf("%d lanes moved", len(c.records))

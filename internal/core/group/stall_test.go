@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // An attack is what members 5 and 6 do before each block.
@@ -91,14 +92,17 @@ func TestLanesAreOnTimeSoonAfterAnAttackAndStaySo(t *testing.T) {
 			t.Parallel()
 			c := newCrowd(newFixture(t, 256), 30, 5)
 			var lastBad time.Duration
-			worst := 1.0
+			worst, longest := 1.0, 3*time.Duration(c.config().StallAge)
+			if name == "flapping under the limit" {
+				longest = time.Duration(c.config().StallAge)
+			}
 			for since := time.Duration(0); since < 90*time.Second; since += blockPeriod {
 				attack(c, since)
 				c.step()
 				if worst = min(worst, c.timely()); c.timely() < 0.95 {
 					lastBad = since
 				}
-				if lag := c.worstLag(); lag > 3*time.Duration(c.config().StallAge) {
+				if lag := c.worstLag(); lag > longest {
 					t.Fatalf("after %v, an event has waited %v", since, lag)
 				}
 			}
@@ -108,7 +112,7 @@ func TestLanesAreOnTimeSoonAfterAnAttackAndStaySo(t *testing.T) {
 				limit *= 2
 			}
 			if name == "flapping under the limit" { // no lane gets overdue, so only their flaps hold them back
-				limit = 25 * time.Second
+				limit = 21 * time.Second
 			}
 			if lastBad > limit {
 				t.Errorf("that is more than %v", limit)
@@ -208,8 +212,8 @@ func TestEvenOneStalledLaneMovesInTheEnd(t *testing.T) {
 			t.Fatalf("an event has waited %v", c.worstLag())
 		}
 	}
-	if len(c.describe().Penalties) != 1 {
-		t.Errorf("the penalties are %v", c.describe().Penalties)
+	if c.timely() < 1 || len(c.describe().Penalties) != 1 {
+		t.Errorf("%.2f of lanes are on time, with penalties %v", c.timely(), c.describe().Penalties)
 	}
 }
 
@@ -280,38 +284,48 @@ func TestFloodingAFewLanesOfOtherMembersIsNoCover(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := fleetOf(newFixture(t, 256, test.rules), 6, 6, 6, 6, 6, 6, 6)
-			c.setHabit(atMost(6 * usualRate))
-			for _, a := range c.of(0, 1, 2) {
-				flooded := c.grants(a.client)[0].Lane
-				c.rates[flooded] = 20 * usualRate
-				if a.id%3 == 0 {
-					a.habit = func(lane uint32, committed, end uint64) (uint64, bool) {
-						if lane == flooded {
-							return atMost(6*usualRate)(lane, committed, end)
-						}
-						return atMost(test.others)(lane, committed, end)
-					}
-				}
-			}
-			for _, a := range c.of(5, 6) {
-				a.habit = atMost(usualRate)
-			}
-			var lastBad time.Duration
-			for since := time.Duration(0); since < time.Minute; since += blockPeriod {
-				c.step()
-				late := c.lateAt(5, 6)
-				for number, l := range c.lanes() { // a flooded lane comes to them late, in its turn
-					late -= oneIf(c.rates[number] > usualRate && l.Member >= 5)
-				}
-				if late > 256/20 {
-					lastBad = since
-				}
-			}
-			if t.Logf("they kept over 5%% of lanes late until %v", lastBad); lastBad > 30*time.Second {
-				t.Error("that is more than 30 s")
-			}
+			floodForCover(t, test.others, test.rules)
 		})
+	}
+}
+
+func TestAFloodThatSlowsOtherMembersLanesIsNoCover(t *testing.T) {
+	known.Limit(t)
+	floodForCover(t, usualRate*11/10, func(*wire.Cluster) {})
+}
+
+// floodForCover floods a few lanes at three members, whose workers then commit so much of their others.
+func floodForCover(t *testing.T, others uint64, rules func(*wire.Cluster)) {
+	c := fleetOf(newFixture(t, 256, rules), 6, 6, 6, 6, 6, 6, 6)
+	c.setHabit(atMost(6 * usualRate))
+	for _, a := range c.of(0, 1, 2) {
+		flooded := c.grants(a.client)[0].Lane
+		c.rates[flooded] = 20 * usualRate
+		if a.id%3 == 0 {
+			a.habit = func(lane uint32, committed, end uint64) (uint64, bool) {
+				if lane == flooded {
+					return atMost(6*usualRate)(lane, committed, end)
+				}
+				return atMost(others)(lane, committed, end)
+			}
+		}
+	}
+	for _, a := range c.of(5, 6) {
+		a.habit = atMost(usualRate)
+	}
+	var lastBad time.Duration
+	for since := time.Duration(0); since < time.Minute; since += blockPeriod {
+		c.step()
+		late := c.lateAt(5, 6)
+		for number, l := range c.lanes() { // a flooded lane comes to them late, in its turn
+			late -= oneIf(c.rates[number] > usualRate && l.Member >= 5)
+		}
+		if late > 256/20 {
+			lastBad = since
+		}
+	}
+	if t.Logf("they kept over 5%% of lanes late until %v", lastBad); lastBad > 30*time.Second {
+		t.Error("that is more than 30 s")
 	}
 }
 

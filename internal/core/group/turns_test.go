@@ -160,13 +160,21 @@ func TestASlowCallKeepsALaneThatItsLastOwnerLeftLate(t *testing.T) {
 }
 
 func TestOverdueLanesOfDeadWorkersAreSharedEvenlyAtOnce(t *testing.T) {
+	t.Parallel()
+	t.Run("under the sixth rules", func(t *testing.T) { shareOverdueLanes(t, 8*time.Second, underSixthRules) })
+	// These would take the lanes from live workers half a second later.
+	t.Run("under the newest", func(t *testing.T) { shareOverdueLanes(t, 5200*time.Millisecond) })
+}
+
+func shareOverdueLanes(t *testing.T, idleFor time.Duration, edits ...func(*wire.Cluster)) {
+	t.Parallel()
 	for first := range 4 {
-		c := newCrowd(newFixture(t, 512, underSixthRules), 256, 4)
+		c := newCrowd(newFixture(t, 512, edits...), 256, 4)
 		dead := []*actor{c.actors[first], c.actors[(first+1)%4]}
 		for _, a := range dead {
 			a.habit = idle
 		}
-		c.run(8 * time.Second)
+		c.run(idleFor)
 		for _, a := range dead {
 			c.add(a.peer.Member, honest)
 			c.expire(a.client)

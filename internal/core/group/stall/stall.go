@@ -16,7 +16,8 @@ const (
 	// SumScale keeps a single event from rounding to nothing in such a sum.
 	SumScale = 256
 
-	// patience is how many stall ages an owner has with a lane that stays as late as it is, or whose offer is in doubt.
+	// patience is how many stall ages an owner has with a lane that stays as late as it is, whose offer is in doubt,
+	// or that it passes over in a backlog.
 	patience = 8
 	// hungAges is how many a worker has that stands still in most of its lanes, if it can harm only its own member.
 	hungAges = 2
@@ -179,16 +180,16 @@ func (r Review) noteBacklog(l *Lane) {
 // judge moves a late lane's clock.
 func (s *survey) judge(l *Lane) Verdict {
 	c := l.Clock
-	shared := s.excuses(l)
+	shared, catchesUp := s.excuses(l), (s.AfterOutage || s.Now < c.BacklogUntil) && s.gains(l)
 	switch {
 	case l.Worker == 0:
 		return Verdict{Finding: Late}
 	case shared || l.Offer == Withheld:
 		s.noteBacklog(l)
 		c.Run -= s.Passed
-	case (s.AfterOutage || s.Now < c.BacklogUntil) && s.gains(l):
+	case catchesUp && !s.passedOver(l):
 		c.Run -= s.Passed
-	case l.Offer == Doubtful:
+	case catchesUp || l.Offer == Doubtful:
 		c.Run += s.Passed / patience
 	default:
 		c.Run += min(l.Age-c.Age+s.Passed/patience, s.Passed)
@@ -250,6 +251,13 @@ func (r Review) standing(l *Lane) int64 {
 func (s *survey) gains(l *Lane) bool {
 	w := s.workers[l.Worker]
 	return l.pace() > min(l.Load, SumScale*SumDecay*l.Arrived) && !s.neglected(l) || w.pace > w.load+w.load/slowPace && s.toils(w)
+}
+
+// passedOver reports whether a lane stands still while its worker advances most of its late ones.
+// That worker does not go lane by lane, so this one's call may hang.
+func (s *survey) passedOver(l *Lane) bool {
+	w := s.workers[l.Worker]
+	return s.standing(l) >= s.StallAge && 2*w.still < w.behind
 }
 
 // neglected reports whether a lane gets next to no work, beside both a usual lane and the rate at which its own events came.
