@@ -1,4 +1,28 @@
-# The fifth release's goals
+# Goals
+
+## Since the sixth release
+
+Each figure at the full load is one run of `3f64eb58` on crowded machines, so none has yet held in two runs of two. [The spool's page](decisions/spool.md) has them all.
+
+| Goal | Result |
+|---|---|
+| **Speed** | |
+| A p99 of 40 ms at 400,000/s; 100 beside two liars | Missed: 105, where `00f8e015` had 86 with fewer cores stolen; 113 |
+| Half of `00f8e015`'s cost | Missed: it is the same |
+| Over twice any BFT peer | Not measured |
+| **Catching up** | |
+| `late.toml` level in 10 s, with acknowledgements' p99 under 500 ms | Missed: 10.8 s, and usual after 14. Met: 212 |
+| `brief-day.toml` usual 10 s after the outage | Met once: 9 s |
+| `worst.toml` passes, and is usual within 20 s of each upset | Missed: 6 lanes lost, and 17, 13 and 21 s |
+| `everything.toml` across four sites | Not measured |
+| Two members' hostile workers delay no event by over three stall ages | Met in the model: 2.8 |
+| Ten times the spool's memory drains at three times the load | Met in simulation: 6. Missed after every server is killed: under 2 |
+| A late event costs at most 1.5 times a fresh one | Not measured |
+| At twice capacity, delivery stays above 90% of its peak | Met in simulation |
+| No worse than `00f8e015` in `BenchmarkLateGroup` and `TestOverloadPasses` | Better on narrow links, and 61 ms against 54 on wide ones. `PowerLoss` and the slow rounds are within 5% |
+| **Age, crowds, groups over several topics, and Kafka's transactions** | Not begun |
+
+## The fifth release's
 
 Times are p99 in ms unless said. Each is the latest figure. A star marks one from a build before `8451764` or of it, which was not measured again.
 

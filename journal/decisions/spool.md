@@ -91,9 +91,11 @@ It ran `3f64eb58` once through each scenario. Other tenants took 69 to 105 cores
 | `worst.toml` | Passes, and is usual within 20 s of each upset | **It failed, but delivered everything.** Usual 17 s after the rush, 13 s after the freeze, and 21 s after every server was killed |
 | Healthy: `00f8e015`, this build, and this with the hold on floods at 6 for 2.75 | | p50 and p99 of 37 and 86, 58 and 105, and 51 and 96 ms, with 69, 105 and 92 cores stolen |
 
-The worst day failed in two ways. Healthy workers lost 6 of 4,096 lanes, 13 to 16 s after the kill ended, two for stalling and four at a deadline. That is not traced. And the lab never counted hostile workers as contained, since up to a quarter of all lanes had an event uncommitted for a second throughout, even while delivery's p99 was 150 ms. That count rose and fell every 9 s, which looks like commits that come about a second apart, and not like hostile workers. The lanes that those had made late fell from 238 to none within 12.5 s. The check is unchanged.
+The worst day failed in two ways. Healthy workers lost 6 of 4,096 lanes, 13 to 16 s after the kill ended, two for stalling and four at a deadline. Those belonged to four workers, which were still making calls, with gaps of a second, and the lanes' heirs were as late or later. So the sources were probably slow. I suspect that a source which trickles states no debt, since that takes a whole second at one offset, but no test shows it.
 
-In every upset but the late start, events waited to be acknowledged and not to be delivered, so appends are now the limit. They drain at 490,000 to 620,000/s, while voters' loops for execution, intake and order reach 0.9 of a core.
+And the lab never counted hostile workers as contained, since up to a quarter of all lanes had an event uncommitted for a second throughout, even while delivery's p99 was 150 ms. That count rose and fell every 9 s, which looks like commits that come about a second apart, and not like hostile workers. The lanes that those had made late fell from 238 to none within 12.5 s. The check is unchanged.
+
+In every upset but the late start, events waited to be acknowledged and not to be delivered, so appends are now the limit. They drain at 490,000 to 620,000/s, while voters' loops for execution, intake and order reach 0.9 of a core. Even before the rush, one honest voter fell so far behind that it twice took a checkpoint from its peers.
 
 The slow start that the hold on floods was suspected of did not recur, so that run decided nothing. The healthy runs follow the stolen cores, and cannot show whether this build is slower. On one machine it costs the same. These ran in turn on 32 cores, with the manual's commands:
 
@@ -107,8 +109,8 @@ The slow start that the hold on floods was suspected of did not recur, so that r
 ## What remains
 
 - **A sweep of the whole load is hardly quicker than the load** on such machines, beside gathering and delivery. So a long backlog whose spools are lost drains only slowly there. A step took 80 to 290 ms with 16 MiB under way, and the voter's part was a tenth to a third of its time.
-- In the simulator, a backlog of ten memories drains at 6 times the load, but after every server is killed at only 1.1 times, against a goal of 3. Its test passes on disks that are three times as quick (3.8 times). The sweep's writes seem to starve owners' reads.
-- The sweep spills what it brings, though owners will soon read it. Spilling new events first, and a shorter lead, would save that write and read.
+- In the simulator, a backlog of ten memories drains at 6 times the load. After every server is killed it takes 12 s, which is under twice the load, against a goal of 3. Its test passes on disks that are three times as quick (3.8 times).
+- The sweep spills what it brings, though owners will soon read it, so I expected a shorter lead to help. It does the opposite. With a lead of an eighth or a third of the spools, none of those 20,000 events was left after 12 s. With a 32nd 13,000 were, and with a 64th 25,000, since owners then read from bundles again. Spilling new events first is untried.
 - Single events still come from a store at about 6 MB/s on such machines. Whether the limit is the turn or the megabyte for each write was not measured.
 - With under about 16 KiB of memory a lane, chunks are spilled small, and a backlog drained at 1.3 times the load where it drained at 6 with 64 KiB.
 - The halving of paid traffic, small portions and the queue of recent reads still stand, since holes and handoffs still use them.
