@@ -95,7 +95,7 @@ func (c *catalog) admit(ctx context.Context, g group) error {
 		return g.is(present.GetId())
 	}
 	used, err := c.usedBefore(ctx, g, present)
-	if !used && err == nil { // before the seventh rules, the cluster kept no names of deleted own groups
+	if !used && err == nil { // before the seventh rules, the cluster keeps no names of deleted own groups
 		now := meaning{g.Name, present.GetId()}
 		first, _ := c.meant.LoadOrStore(g.asked.name, now)
 		used = first != now
@@ -114,7 +114,7 @@ func (c *catalog) usedBefore(ctx context.Context, g group, present *protocol.Gro
 		}
 		return c.votedAway(ctx, g.asked.name)
 	}
-	// A group that was made before the seventh rules lists no namesakes.
+	// Before the seventh rules, a group lists no namesakes.
 	own := conn.Cluster().OwnGroup(c.client.Member() + "/" + g.Name)
 	if own != nil && own.Id <= present.GetId() || slices.Contains(present.GetNamesakes(), uint32(conn.Core.Credential.Member)) {
 		return true, nil

@@ -38,18 +38,40 @@ func hasName(deleted *wire.DeletedGroup, name string) bool {
 	return len(deleted.Names) == nameFilterBytes && !slices.ContainsFunc(bits[:], func(bit uint32) bool { return deleted.Names[bit/8]&(1<<(bit%8)) == 0 })
 }
 
+// mayHaveDeleted reports whether an own group of a name may be among those that its member has deleted.
+func (gs *Groups) mayHaveDeleted(name string) bool {
+	deleted := gs.deletedOf(identity.OwnerOf(name) + "/")
+	return deleted != nil && (isUnnamed(deleted) || hasName(deleted, name))
+}
+
 // traceName narrows a new own group's predecessors to those of its name, and lists a voted one's namesakes.
 func (g *group) traceName(env Env) {
-	if g.own() {
-		if deleted := g.all.deletedOf(g.lineage()); deleted == nil || !isUnnamed(deleted) && !hasName(deleted, g.Name) {
-			g.Identity.Follows = 0
-		}
-		return
+	if !g.own() {
+		g.Identity.Namesakes = namesakesOf(env, g)
+	} else if !g.all.mayHaveDeleted(g.Name) {
+		g.Identity.Follows = 0
 	}
+}
+
+func namesakesOf(env Env, g *group) (members []uint32) {
 	for id, m := range env.Cluster.Config.Members {
 		name := m.Name + "/" + g.Name
-		if deleted := g.all.deletedOf(m.Name + "/"); env.Cluster.OwnGroup(name) != nil || deleted != nil && hasName(deleted, name) {
-			g.Identity.Namesakes = append(g.Identity.Namesakes, uint32(id))
+		if own := env.Cluster.OwnGroup(name); own != nil && own.Id <= g.Identity.Id || g.all.mayHaveDeleted(name) {
+			members = append(members, uint32(id))
+		}
+	}
+	return members
+}
+
+// traceEarlierNames lists the namesakes of the groups that were voted for under earlier rules, in the block that leaves those.
+// A group with no id is older than any own group.
+func (gs *Groups) traceEarlierNames(env Env) {
+	if !env.namesDeleted() || env.Before == nil || env.Before.Rules() >= identity.SeventhRules {
+		return
+	}
+	for _, g := range gs.groups {
+		if !g.own() && g.Identity.GetId() > 0 {
+			g.Identity.Namesakes = namesakesOf(env, g)
 		}
 	}
 }

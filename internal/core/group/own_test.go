@@ -2,8 +2,10 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -75,5 +77,34 @@ func TestANewOwnGroupFollowsAnotherOnlyIfThatMayHaveHadItsName(t *testing.T) {
 	f.toggleOwn("0")
 	if f.toggleOwn("new").Identity.Follows == 0 {
 		t.Error("a name that earlier rules may have deleted counts as new")
+	}
+}
+
+func TestAVotedGroupListsEachMemberWhoseOwnGroupMayHaveHadItsName(t *testing.T) {
+	// x and y each make or delete an own group, v makes x by vote, and u is the vote for the seventh rules.
+	for steps, listed := range map[string]bool{
+		"xxuv": true, "xxvu": true, "xvxu": true, "xvux": true, "uxxv": true, "xxuyyv": true,
+		"yyuv": true, "yyvu": true, // nothing shows that it was y
+		"uv": false, "vu": false, "yvu": false, "vxu": false, "uyyv": false, "yuyv": false, "vuxx": false,
+	} {
+		f := newFixture(t, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.SixthRules) })
+		for _, step := range steps {
+			switch f.env.Before = f.env.Cluster; step {
+			case 'u':
+				f.change(func(c *wire.Cluster) { c.Rules = uint32(identity.SeventhRules) })
+			case 'v':
+				f.change(func(c *wire.Cluster) {
+					c.Groups = append(c.Groups, &wire.Group{Name: "x", Topic: 1, Members: []uint32{1}})
+				})
+			default:
+				f.toggleOwn(string(step))
+			}
+		}
+		if got := f.groups.named("x").Identity.Namesakes; listed && !slices.Equal(got, []uint32{1}) || !listed && got != nil {
+			t.Errorf("after %s, it lists %v", steps, got)
+		}
+		if got := f.describe().Identity.GetNamesakes(); got != nil {
+			t.Errorf("after %s, the cluster file's group lists %v", steps, got)
+		}
 	}
 }

@@ -8,7 +8,7 @@
 
 **Tests.** Those of `deleted_group_test.go`. `TestAConsumerThatDroppedItsMemberIDIsNotLedIntoAGroupThatWasMadeAgain` took over the marked test's minute, which failed before. `TestAnEpochBeginsWithAZeroByteInEveryGroup` went with the tags, since epochs count from 1 again.
 
-**Cost.** A program that was stopped on purpose needs the id too. Nothing shows which own groups were deleted before the seventh rules. That member's later own groups all need ids, and a voted group that takes such a name [needs none](own-name-passes-to-voted.md).
+**Cost.** A program that was stopped on purpose needs the id too. Nothing shows which own groups were deleted before the seventh rules. That member's later own groups all need ids, and [so do voted groups](own-name-passes-to-voted.md).
 
 ## The first fix
 
