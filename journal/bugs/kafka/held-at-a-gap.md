@@ -35,3 +35,5 @@ Seven consumers, each in its own group and with its library's defaults, took 60 
 | KafkaJS | 1.7 s | 2.3 s |
 
 The first four commit every 5 s, which is twice as seldom as the manual asks.
+
+**A cost that a later review found.** A lane that was started again for a held-up connection serves no seek until it is next started again. In a trial in made-up time, a consumer's seek after the reader had gone took 11 s and one more start. The ledger then listed just the skipped events. Ending that state at a commit lost on paper, since a tailing reader would then take the lane again.

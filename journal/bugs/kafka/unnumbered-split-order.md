@@ -1,6 +1,10 @@
 # At a split, producers that are not idempotent reordered a key's records
 
-**Closed.** The gateway no longer moves a record that has no sequence, unless its client set `acks=0`. [The decision](../../decisions/kafka-refusals.md) names the tests that replaced those below. The rest of this file is from before that.
+**Closed.** The gateway no longer moves a record that has no sequence, unless its client set `acks=0`. [The decision](../../decisions/kafka-refusals.md) names the tests that replaced those below.
+
+**Its tests under load.** The tests of sarama and kafka-go store doubles under the race detector on a third of a core. Appends then outlast the clients' timeouts of 10 s, and they retry after `REQUEST_TIMED_OUT`, which can double a record that has no sequence, as in Kafka. With default timeouts, four runs of six had 2 to 177 doubles, and just those four logged that error. With timeouts of ten minutes, all six passed. No run lost an acknowledged record, or had records' first copies out of their key's order.
+
+The rest of this file is from before that change.
 
 This is row K7 of the list of known faults. An independent reviewer of the journal (a model) found it.
 
