@@ -170,7 +170,7 @@ func (r *run) castThieves() error {
 	return r.tallylog("cert", "issue", stolenName, "--dir", folder, "--roles", "producer,worker")
 }
 
-// revoke ends the thieves' key once they have used it, and then gives them a renewed certificate. They never stop trying.
+// revoke ends the thieves' key by the certificate that they have used, once they have a renewed one. They never stop trying.
 func (r *run) revoke(ctx context.Context) error {
 	thief := r.nodes[producer][producers]
 	folder := clusterDir(r.Dir).Member(thief.Member)
@@ -181,11 +181,19 @@ func (r *run) revoke(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	if err := persist(r.tallylog, "cert", "revoke", certificate, "--profile", clusterDir(r.Dir).MemberProfile(thief.Member))(ctx); err != nil {
+	used := filepath.Join(r.Dir, stolenName+".crt")
+	text, err := os.ReadFile(certificate)
+	if err = errors.Join(err, os.WriteFile(used, text, 0o600), r.tallylog("cert", "renew", certificate, "--dir", folder)); err != nil {
+		return err
+	}
+	if err := persist(r.tallylog, "cert", "revoke", used, "--profile", clusterDir(r.Dir).MemberProfile(thief.Member))(ctx); err != nil {
 		return err
 	}
 	r.note(Entry{Kind: Revoked})
-	return r.tallylog("cert", "renew", certificate, "--dir", folder)
+	if r.tallylog("cert", "renew", certificate, "--dir", folder) == nil {
+		return errors.New("a revoked key's certificate was renewed")
+	}
+	return nil
 }
 
 func byThief(e Entry) bool {
