@@ -109,6 +109,7 @@ These demanded the patience that the bound forbids.
 
 - A call or a Kafka poll that takes longer than the stall age is cut off, where one such lane used to have 40 s. Java's default consumer can take 8 s to its first commit in a new lane, so its group needs a stall age of 10 s. A flooded lane moves f+1 times in its first 20 s, where it used to stay for 80.
 - After an outage or shared lateness, a hostile worker that gains on its other lanes one by one can leave one standing for as long as the backlog may last.
+- Sources that send a lane more slowly than its events arrive, but about once a second or more, [state no debt that counts](../bugs/groups/trickling-sources.md), and a healthy owner loses it.
 - While honest brokers are short, one hostile broker can give its workers eight stall ages.
 - A writer whose flood really slows over f members' other lanes makes lateness shared. Hostile owners may then be twice as late as those.
 - A member that rewinds many of its own lanes at an honest source can slow its others there. With f hostile brokers that would make them withheld. No test tries it.

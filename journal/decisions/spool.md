@@ -91,7 +91,7 @@ It ran `3f64eb58` once through each scenario. Other tenants took 69 to 105 cores
 | `worst.toml` | Passes, and is usual within 20 s of each upset | **It failed, but delivered everything.** Usual 17 s after the rush, 13 s after the freeze, and 21 s after every server was killed |
 | Healthy: `00f8e015`, this build, and this with the hold on floods at 6 for 2.75 | | p50 and p99 of 37 and 86, 58 and 105, and 51 and 96 ms, with 69, 105 and 92 cores stolen |
 
-The worst day failed in two ways. Healthy workers lost 6 of 4,096 lanes, 13 to 16 s after the kill ended, two for stalling and four at a deadline. Those belonged to four workers, which were still making calls, with gaps of a second, and the lanes' heirs were as late or later. So the sources were probably slow. I suspect that a source which trickles states no debt, since that takes a whole second at one offset, but no test shows it.
+The worst day failed in two ways. Healthy workers lost 6 of 4,096 lanes, 13 to 16 s after the kill ended, two for stalling and four at a deadline. Those belonged to four workers, which were still making calls, with gaps of a second, and the lanes' heirs were as late or later. So the sources were probably slow. A source that trickles states no debt, since that takes a whole second at one offset. [A test shows that this costs lanes](../bugs/groups/trickling-sources.md), though the records cannot prove that it cost these.
 
 And the lab never counted hostile workers as contained, since up to a quarter of all lanes had an event uncommitted for a second throughout, even while delivery's p99 was 150 ms. That count rose and fell every 9 s, which looks like commits that come about a second apart, and not like hostile workers. The lanes that those had made late fell from 238 to none within 12.5 s. The check is unchanged.
 
