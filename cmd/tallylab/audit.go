@@ -122,7 +122,7 @@ func printCounts(record []audit.Entry) {
 		case audit.Lost:
 			losses[e.Note]++
 		case audit.Filled:
-			fmt.Printf("  honest brokers %v were full, and %d had gaps\n", e.Brokers, e.Number)
+			fmt.Printf("  honest brokers %v were full, and %d had gaps; of held sends, status said %q\n", e.Brokers, e.Number, e.Note)
 		case audit.Recovered:
 			fmt.Printf("  brokers %v lost their disks, and the cluster was back after %v\n", e.Brokers, took)
 		case audit.Retained:

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -27,12 +28,13 @@ func (r *run) fillAndDrain(ctx context.Context) error {
 	)
 }
 
+// awaitFull waits until appends have stopped, and status says why: a disk is low, or sends are held before one is.
 func (r *run) awaitFull(ctx context.Context) error {
 	return await(ctx, "full disks to stop appends", func(ctx context.Context) bool {
 		before := r.describe(ctx)
 		pause(ctx, sendPatience)
 		after := r.describe(ctx)
-		filled := Entry{Kind: Filled}
+		filled := Entry{Kind: Filled, Note: r.heldSends(ctx)}
 		for _, b := range r.honestStatus(ctx) {
 			if b.DiskLow {
 				filled.Brokers = append(filled.Brokers, b.ID)
@@ -41,13 +43,24 @@ func (r *run) awaitFull(ctx context.Context) error {
 				filled.Number++
 			}
 		}
-		if before == nil || after == nil || filled.Brokers == nil ||
+		if before == nil || after == nil || filled.Brokers == nil && filled.Note == "" ||
 			!slices.EqualFunc(before.Lanes, after.Lanes, func(a, b tallylog.GroupLane) bool { return a.End == b.End }) {
 			return false
 		}
 		r.note(filled)
 		return true
 	})
+}
+
+// heldSends is what status says of the topic's sends that wait for room, if any do. That takes the word of f+1 brokers.
+func (r *run) heldSends(ctx context.Context) string {
+	status, _ := r.client.Status(ctx) // with no answer there are no problems
+	for _, p := range status.Problems {
+		if p.Kind == tallylog.ProblemHeld && strings.Contains(p.Text, " topic "+devnet.Topic+" ") {
+			return p.Text
+		}
+	}
+	return ""
 }
 
 // readKept starts again if retention is seen to have overtaken it, since that waits for no reader.
@@ -119,11 +132,17 @@ type smallDisk struct {
 	folder, filled string
 	size           int64
 	growing        sync.Mutex
+	nameless       sync.Map // its keys are the spool's open files, which the folder does not list
 }
 
 func (d *smallDisk) Space() (free, total int64, err error) {
 	if d.size > 0 {
 		used, err := folderBytes(d.folder)
+		for f := range d.nameless.Range {
+			if size, err := f.(disk.File).Size(); err == nil { // it may just have been closed
+				used += size
+			}
+		}
 		return max(d.size-used, 0), d.size, err
 	}
 	free, total, err = d.FS.Space()
@@ -159,7 +178,11 @@ func (n *node) fill() error {
 func (n *node) unfill() error { return os.RemoveAll(n.flag(filled)) }
 
 func (d *smallDisk) Create(name string, mode disk.Mode) (disk.File, error) {
-	return d.limit(d.FS.Create(name, mode))
+	f, err := d.FS.Create(name, mode)
+	if err == nil && ofSpool(name) {
+		d.nameless.Store(f, nil)
+	}
+	return d.limit(f, err)
 }
 
 func (d *smallDisk) Open(name string, mode disk.Mode) (disk.File, error) {
@@ -184,6 +207,11 @@ func (f smallFile) WriteAt(b []byte, offset int64) (n int, err error) {
 		return err
 	})
 	return n, err
+}
+
+func (f smallFile) Close() error {
+	f.disk.nameless.Delete(f.File)
+	return f.File.Close()
 }
 
 func (f smallFile) Allocate(size int64) error {

@@ -48,7 +48,7 @@ const (
 	Accused     Kind = "accused"     // a client or the cluster's status called Brokers liars; Outcome is Failed if the evidence did not hold
 	Cast        Kind = "cast"        // Brokers are the liars, and Note has how many stores each member starts with
 	Behind      Kind = "behind"      // from Began to At the group caught up with Number events
-	Filled      Kind = "filled"      // appends had stopped, Brokers had no room, and Number had gaps
+	Filled      Kind = "filled"      // appends had stopped, Brokers had no room or Note says which sends were held, and Number had gaps
 	Kept        Kind = "kept"        // Events: all that retention had left and Brokers alone served
 	Trimmed     Kind = "trimmed"     // a read from offset 0, after retention, gave Events; Outcome is Refused for ErrTrimmed
 	Upgraded    Kind = "upgraded"    // the rules that were version Number changed at Height

@@ -53,7 +53,7 @@ type spoolDisk struct {
 
 func (d *spoolDisk) Create(name string, mode disk.Mode) (disk.File, error) {
 	f, err := d.FS.Create(name, mode)
-	if err != nil || !strings.HasPrefix(name, "spool") {
+	if err != nil || !ofSpool(name) {
 		return f, err
 	}
 	fate := fates[rand.IntN(len(fates))]
@@ -62,6 +62,8 @@ func (d *spoolDisk) Create(name string, mode disk.Mode) (disk.File, error) {
 		struck: sync.OnceFunc(func() { d.note(Entry{Kind: Fault, Note: "a spool's file is " + fate}) }),
 	}, nil
 }
+
+func ofSpool(name string) bool { return strings.HasPrefix(name, "spool") }
 
 func (p part) spoolingFlags(pid int) string { return p.flag(fmt.Sprint(".", pid, spooling)) }
 
