@@ -1,39 +1,80 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges [the 177 promises](promises.md) on real processes: 15 wholly, 136 in part, and 26 not at all. The whole script has yet to be run since [the audit was extended](#the-extension), and one of the single runs since then broke P9, P50 and P158. It plays one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
+[The audit](../docs/testing.md#the-audit) judges [the 177 promises](promises.md) on real processes: 15 wholly, 136 in part, and 26 not at all. [Its last runs](#the-last-runs) broke P36, and left the promises on full disks and failing buckets unjudged. It plays one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
 
 **A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
 
 ## The last runs
 
-A model that did not write the code ran `JOBS=5 .ci/promises` once at c4d6bea6, with its default seeds and rates. All 22 runs held, in 428 s on 32 cores. CI shared those for the first six minutes, and the load average was 69 to 318 whenever it was read.
+A model that did not write the code ran each of the 31 runs of `JOBS=3 .ci/promises` once, with its default seed and rate: 13 at 5fee8422 in 350 s, and 18 at d61098df in 593 s. They shared 14 cores with [the outside checker](#the-outside-checker), and the cores were full. The load average of the whole machine, whose other 18 cores had other work, was 54 to 166.
 
-| Run | Seed | Seconds | Result | Had nothing to judge |
-|---|---|---|---|---|
-| `keys` | 1 | 95 | held |  |
-| `upgrade` | 2 | 51 | held | `no-quorum-no-write`, `only-liars-accused` |
-| `recovery` | 3 | 62 | held | `only-liars-accused` |
-| `kafka` | 4 | 89 | held | `only-liars-accused` |
-| `outages` | 5 | 139 | held | `only-liars-accused` |
-| `readers` | 6 | 125 | held | `only-liars-accused` |
-| `commands` | 7 | 111 | held |  |
-| `kcat` | 8 | 127 | held | `catch-up-first` |
-| `voters` | 9 | 99 | held |  |
-| `split` | 10 | 38 | held |  |
-| `loss` | 11 | 67 | held | `only-liars-accused` |
-| `retention` | 12 | 59 | held | `only-liars-accused` |
-| `full-disks` | 13 | 32 | held |  |
-| `stores` | 14 | 61 | held |  |
-| `no-stores` | 15 | 64 | held |  |
-| `siblings` | 16 | 93 | held | `catch-up-first` |
-| `backups` | 17 | 85 | held | `only-liars-accused` |
-| `results` | 18 | 81 | held | `only-liars-accused` |
-| `closing` | 19 | 78 | held | `only-liars-accused` |
-| `archives` | 20 | 89 | held | `only-liars-accused` |
-| `sites` | 21 | 114 | held | `only-liars-accused` |
-| `far-voters` | 22 | 98 | held |  |
+**22 runs held and nine broke.** Six broke P36, and four met a step of the audit that the product has outgrown, with `buckets` in both counts. No check found an event lost, doubled, changed or out of order.
 
-These rows were not exercised: P11, P19, P33, P38, P40, P42, P43, P44, P45, P56, P58, P82, P84, P86, P87, P91, P93, P101, P102, P103, P104, P105, P111, P114, P117, P118, P119, P120, P121, P122, P124, P130, P135, P141, P142, P151, P152, P154, P155, P157, P159, P160, P162, P164, P173, P174 and P175. So the audit says nothing of overload, mixed releases, hostile participants, failing buckets or private topics in archives. [The table](#each-promise) gives each reason. Rows that the four new runs do not bear on were carried over, since their checks all held again.
+| Run | Seed | Commit | Seconds | Result | Had nothing to judge |
+|---|---|---|---|---|---|
+| `keys` | 1 | d61098df | 100 | held |  |
+| `upgrade` | 2 | 5fee8422 | 14 | broke `progress` |  |
+| `upgrade`, mended | 2 | 66778a2e | 34 | held | `no-quorum-no-write`, `only-liars-accused` |
+| `recovery` | 3 | 5fee8422 | 56 | held | `only-liars-accused` |
+| `kafka` | 4 | 5fee8422 | 51 | held | `only-liars-accused` |
+| `outages` | 5 | 5fee8422 | 127 | held | `only-liars-accused` |
+| `readers` | 6 | 5fee8422 | 74 | held | `only-liars-accused` |
+| `commands` | 7 | d61098df | 105 | broke `fewest-moves` |  |
+| `kcat` | 8 | 5fee8422 | 115 | held | `catch-up-first` |
+| `voters` | 9 | d61098df | 105 | held |  |
+| `split` | 10 | 5fee8422 | 41 | held |  |
+| `loss` | 11 | d61098df | 90 | held | `only-liars-accused` |
+| `retention` | 12 | 5fee8422 | 65 | broke `fewest-moves` | `only-liars-accused` |
+| `full-disks` | 13 | 5fee8422 | 111 | broke `progress` |  |
+| `stores` | 14 | 5fee8422 | 70 | held |  |
+| `no-stores` | 15 | d61098df | 65 | broke `fewest-moves` |  |
+| `siblings` | 16 | d61098df | 78 | held |  |
+| `backups` | 17 | d61098df | 105 | held | `only-liars-accused` |
+| `results` | 18 | 5fee8422 | 89 | broke `fewest-moves` | `only-liars-accused` |
+| `closing` | 19 | d61098df | 96 | held | `only-liars-accused` |
+| `archives` | 20 | 5fee8422 | 101 | held | `only-liars-accused` |
+| `sites` | 21 | d61098df | 119 | held | `only-liars-accused` |
+| `far-voters` | 22 | d61098df | 116 | held |  |
+| `members` | 23 | d61098df | 64 | held | `catch-up-first` |
+| `relays` | 24 | d61098df | 116 | held | `no-quorum-no-write`, `only-liars-accused` |
+| `return` | 25 | d61098df | 78 | held | `catch-up-first` |
+| `recoveries` | 26 | d61098df | 93 | held |  |
+| `rot` | 27 | d61098df | 67 | held | `no-quorum-no-write` |
+| `gateway` | 28 | d61098df | 66 | broke `fewest-moves` | `only-liars-accused` |
+| `buckets` | 29 | d61098df | 66 | broke `fewest-moves`, `archives-outlast-buckets` | `only-liars-accused` |
+| `bursts` | 30 | d61098df | 101 | broke `progress` |  |
+| `spools` | 31 | 5fee8422 | 69 | held | `only-liars-accused` |
+
+**P36 is broken.** When a dead worker's session ended, its lanes were shared out unevenly, as 5, 4, 4 and 3 or as 6, 6 and 4. About half a second later one lane moved again. In the four records that were read, another worker of the same member had joined in the meantime. By reading, `followTurns` begins a lane's turns at half a stall age, which is less than the session timeout, where the earlier rules waited for over a whole one. `keepTurns` then keeps the dead worker's lanes from its replacement, and the next review evens the counts. The records of `gateway` and `buckets` show the same counts, and were not traced.
+
+The other failures are the audit's own, by reading:
+
+- **`upgrade`** renewed a revoked certificate, which `cert renew` now refuses. Its step now renews first, and revokes by the old certificate. The checker, which did not write that change, found it as strict, though it takes any error of the last renewal for the refusal. It is the only run that was repeated.
+- **`full-disks` and `bursts`** wait for a broker to report a low disk, but the seventh rules hold appends back before that. In `full-disks`, appends stopped with folders at about 235 of 256 MiB. Neither run reached its other checks, so the audit did not judge how full disks drain. Its small disks also leave out the spool's files, which have no names. Five servers logged that such a file found no room, which was not traced.
+- **`buckets`** searches an archive with no end, which is now refused. That failed `archives-outlast-buckets`, so P135 and P173 to P176 are not shown to hold, and P169 and P170 only by `archives`.
+
+These rows were not exercised: P11, P38, P40, P43, P44, P45, P55, P58, P84, P86, P87, P93, P101, P102, P103, P105, P111, P120, P122, P130, P152, P159, P162, P164, P183, P185, P186 and P187. So the audit says nothing of overload, mixed releases or the new bounds on hostile workers. [The table](#each-promise) gives the reasons, but for P55 and P183, and otherwise shows what each row's checks cover when they hold.
+
+Before these, all 22 runs of c4d6bea6 held, in 428 s on 32 cores.
+
+### The outside checker
+
+It is not kept in the repository. It plays a minute of random faults on seven members, with no liars, and checks all that its clients sent and got against about 40 promises. Its observer now polls ledgers with `Position` and `After`, as the changelog says, and no check was changed.
+
+| Seed | Commit | Faults | Result |
+|---|---|---|---|
+| 70001, 70002 | 5fee8422 | Drawn by the seed | held |
+| 52009 | 5fee8422 | Two members away, damaged disks and short retention. It had slow answers at 00f8e015 | held |
+| 70004 | 5fee8422 | Full disks, power cuts and outages | held |
+| 70006 | 5fee8422 | Drawn by the seed, beside an admin's changes | held |
+| 70003 | d61098df | Recoveries, kills and outages | held |
+| 70005 | d61098df | Power cuts and restarts | held |
+| 70007 | d61098df | Drawn by the seed | broke its check of P41 |
+| 70008, 70009 | d61098df | Drawn by the seed | held |
+
+In 70007, two brokers were down and a third was cut off from some workers for 7.5 s. Those heard only four of seven, made no call for 8 s, and lost their lanes to workers that had a quorum. The check counts them as connected, and P41 does not cover a worker that has lost more than f brokers. It was not run again.
+
+Seven directed cases of wrong answers at 00f8e015 were run at 5fee8422. Six no longer show theirs: a batch that came again in its epoch, two groups with one client id, a consumer that joined a remade group, KafkaJS's equal record and its keyless one, and `/ready` with a hung disk. The seventh still fails, since the gateway refuses 65,536 records of 45 bytes. The manual now gives 35 bytes as the limit for so many.
 
 ## The extension
 
@@ -206,7 +247,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P33 | held in part | `fence-settles-once` | all | The recipe for a shared database, replayed on the handlers' calls |
 | P34 | held in part | `clients-go-on`, `clients-come-back`, `remade-group-is-another` | all, `outages`, `recovery` | Not `LeaveTimeout` |
 | P35 | held in part | `lanes-keep-flowing` | `outages` | One worker's lanes wait under 2.5 s while the lanes of three others move |
-| P36 | held in part | `fewest-moves` | all | Single steps, with twice as many allowed after a stall. Nothing for up to 90 s after a deaf worker sheds lanes |
+| P36 | broken | `fewest-moves` | all | Single steps, with twice as many allowed after a stall. Nothing for up to 90 s after a deaf worker sheds lanes |
 | P37 | held | `clean-handoff` | all |  |
 | P38 | not exercised | | | Four workers and 16 lanes |
 | P39 | held in part | `silent-owners-lose-lanes` | `outages` | Only that frozen workers' lanes have moved after 15 s |
