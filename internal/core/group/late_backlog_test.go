@@ -87,7 +87,7 @@ func TestACallThatHangsAfterAnOutageIsNotCoveredByItsWorkersOtherLanes(t *testin
 
 // It looks like a slow Kafka consumer, which TestWorkersThatGoThroughABacklogLaneByLaneKeepTheirLanes protects.
 func TestAWorkerThatGainsLaneByLaneCannotKeepTheLastStanding(t *testing.T) {
-	known.Limit(t)
+	known.Bug(t)
 	stood := afterOutage(t, func(lanes []*wire.Grant, c *crowd) habit {
 		return func(lane uint32, committed, end uint64) (uint64, bool) {
 			turn := 1 + int(c.env.Elapsed/int64(time.Second)/2)%(len(lanes)-1)

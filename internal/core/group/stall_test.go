@@ -290,7 +290,7 @@ func TestFloodingAFewLanesOfOtherMembersIsNoCover(t *testing.T) {
 }
 
 func TestAFloodThatSlowsOtherMembersLanesIsNoCover(t *testing.T) {
-	known.Limit(t)
+	known.Bug(t)
 	floodForCover(t, usualRate*11/10, func(*wire.Cluster) {})
 }
 

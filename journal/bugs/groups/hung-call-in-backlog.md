@@ -10,7 +10,7 @@
 
 **Test.** `TestACallThatHangsAfterAnOutageIsNotCoveredByItsWorkersOtherLanes`.
 
-**What remains.** Both of these are marked as limits.
+**What remains.** Both of these are marked as bugs.
 
 - A hostile worker can go lane by lane on purpose. One kept a lane standing for 121 s after that outage, and the rule allows four times the backlog's age (`TestAWorkerThatGainsLaneByLaneCannotKeepTheLastStanding`).
 - A flood that slows other lanes at over f members covers hostile workers for as long as it lasts. The sixth rules contained them within 30 s (`TestAFloodThatSlowsOtherMembersLanesIsNoCover`).
