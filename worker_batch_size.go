@@ -15,8 +15,6 @@ type batchSizes struct {
 	lanes    map[uint32]batchSize // those that have a limit of their own
 	others   int                  // the limit of the rest, or 0
 	quickest time.Duration        // of all calls that succeeded
-	perEvent time.Duration        // about the least that an event has taken in one of them
-	paced    int                  // the limit that follows from that, or 0
 }
 
 // batchSize is what a lane's calls have shown since it got a limit.
@@ -41,19 +39,7 @@ func (s *batchSizes) most(lane uint32) int {
 	if s.lanes[lane].held >= measureAfter {
 		return 1
 	}
-	return min(cmp.Or(s.lanes[lane].most, s.others, math.MaxInt), cmp.Or(s.paced, math.MaxInt))
-}
-
-// pace keeps calls within the time that a stalled lane has to be handed over in, or after a burst each of its owners
-// would be cut off in turn. It goes by the best call ever, so a handler that slows down keeps its large batches.
-// Those double for as long as that makes events much cheaper, as it does for a handler that is slow to start.
-func (s *batchSizes) pace(events int, took, stallAge time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if each := max(took/time.Duration(events), 1); s.perEvent == 0 || each < s.perEvent*3/4 {
-		s.perEvent, s.paced = each, max(s.paced, 2*events)
-	}
-	s.paced = max(s.paced, int(stallAge/8/s.perEvent))
+	return cmp.Or(s.lanes[lane].most, s.others, math.MaxInt)
 }
 
 // cutOff has lanes start again from one event. If no call has ever been brief, that may cost much

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
 // The burst takes four stall ages, so its lane moves, and each owner must hand it over in time.
 func TestNoCallOfDefaultWorkersIsCutOffAfterABurst(t *testing.T) {
+	known.Bug(t)
 	madeup.Test(t, func(t *testing.T) {
 		const members, lanes, usual, burst, each = 4, 8, 3, 1000, 20 * time.Millisecond
 		cluster := madeup.Cluster(t, tallytest.Config{Members: members, Lanes: lanes})

@@ -11,18 +11,24 @@ No event was lost or skipped, and no member was held back. Each call that is cut
 
 **Cause.** A call gets up to 1,024 events, and a worker [shortens its batches](long-batches-never-commit.md) only after it has been cut off itself. One late lane used to have eight stall ages, and now has one. So each owner in turn begins a full batch, and loses the lane before it can commit any.
 
-**Fix.** A worker limits its batches to what its handler's best call ever would do in an eighth of the stall age, which is within the time for a handoff (`batchSizes.pace`). The limit never falls, and it doubles whenever events become a quarter cheaper, so a handler that is slow whatever its batch reaches full ones. In made-up time, the burst above takes 20.1 s with no call cut off, where it took 54.6 s with three. This adds a feedback rule, and removes none.
-
-**What remains.** A worker that has finished no call knows no pace. A handler whose events were always slow keeps its small batches if its calls later gain a long fixed time.
-
-These were weighed by argument.
+**It is open.** The changelog's step now speaks of a full batch. These were weighed by argument.
 
 | Option | Its cost |
 |---|---|
-| Limit batches by the pace that the worker has lately seen | A handler that becomes slow whatever its batch, as when its database does, is held to small batches just when it needs large ones |
+| Limit batches by the pace that the worker has seen | A handler that becomes slow whatever its batch, as when its database does, is held to small batches just when it needs large ones |
 | Begin every lane at one event, and double | It takes ten calls to reach a full batch, and a handler that is slow to start is late by then |
 | Give a lane with a backlog eight stall ages for its first commit | Each hostile owner would have them too |
 
-**Tests.** `TestNoCallOfDefaultWorkersIsCutOffAfterABurst`, `TestAWorkerThatKnowsItsPaceBeginsNoCallThatOutlastsTheStallAge` and `TestAWorkersPaceLimitsOnlyBatchesWhoseEventsTakeTheTime`.
+**An attempt that was withdrawn.** The commit "Size a worker's batches by the best pace that its handler has shown" limited batches to what the best call ever would do in an eighth of the stall age. In made-up time the burst took 20.1 s with no call cut off, where it took 54.6 s with three. But a tester showed that it holds a handler with a long fixed time at tiny batches, if that was once quicker. These are single runs of `consume --exec` on 5,000 events:
+
+| First call, and later ones | Without it | With it | With a call of one event after two slow ones |
+|---|---|---|---|
+| 0.1 s, and 0.7 s | 6.5 s | 133 events in 23 s | 13.7 s |
+| At once, and 1 s | 9.2 s | 1,180 events in 23 s | 15.3 s |
+| Always 1 s | 9.2 s | 18.2 s | 18.3 s |
+
+Only a call with fewer events can tell a fixed time from slow events. The last column's design is the one to build on, for each lane, and as one rule with the limit after a cut. One quick call still defeats it.
+
+**Tests.** `TestNoCallOfDefaultWorkersIsCutOffAfterABurst` and `TestAWorkerThatKnowsItsPaceBeginsNoCallThatOutlastsTheStallAge` are marked.
 
 **Found by** a tester, a model that did not write the code.
