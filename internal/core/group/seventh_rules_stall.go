@@ -39,7 +39,7 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 	for number, found := range review.Judge(lanes) {
 		l := g.Lanes[number]
 		l.Clock = lanes[number].Clock
-		followTurns(g, l, found.Finding, age(env, l) >= stallAge)
+		followTurns(g, l, found.Finding)
 		v := &verdicts[l.Member]
 		switch {
 		case found.Finding < stall.Slipping:
@@ -60,15 +60,28 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 	return verdicts
 }
 
-// followTurns has members take a lane that slips in turn, until it is on time. Its own member may keep it until it
-// is overdue, or a dead worker's lanes would go past its replacement, and have to move again.
-func followTurns(g *group, l *wire.GroupLaneState, found stall.Finding, overdue bool) {
+// followTurns has a lane that slips go to another member when it next moves, and to each in turn until it is on time.
+func followTurns(g *group, l *wire.GroupLaneState, found stall.Finding) {
 	switch {
 	case len(l.Turns) > 0 && (found == stall.OnTime || found == stall.Shared && l.Clock.Taken == 0):
 		l.Turns, l.TurnOver, g.unsettled = nil, l.Moving == wire.Cause_CAUSE_STALL, true // the assignor may have been overruled
 	case found >= stall.Slipping:
-		if l.TurnOver = l.TurnOver || overdue; len(l.Turns) == 0 {
+		if l.TurnOver = true; len(l.Turns) == 0 {
 			l.Turns = []uint32{l.Member}
+		}
+	}
+}
+
+// spareTurns is for a worker that has fallen silent, which takes so long that its lanes have slipped. If it had worked,
+// its member may keep those with time left to catch up in. Otherwise they would go past its replacement, and move again.
+func spareTurns(g *group, env Env, worker uint64) {
+	if !slices.ContainsFunc(g.Lanes, func(l *wire.GroupLaneState) bool { return l.Owner == worker && l.Committed > l.GrantedFrom }) {
+		return
+	}
+	stallAge := g.config(env).StallAge
+	for _, l := range g.Lanes {
+		if l.Owner == worker && age(env, l) < stallAge-stallAge/graceParts {
+			l.TurnOver = false
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -79,12 +80,18 @@ func (e *errand) spoilBuckets(ctx context.Context) error {
 		return err
 	}
 	_, faults := a.Verify(ctx, time.Time{}, nil)
-	_, unread := collect(a.Read(ctx, tallylog.Span{Topic: e.topic}))
+	head, unheaded := a.Head(ctx, e.topic)
+	_, unread := collect(a.Read(ctx, tallylog.Span{Topic: e.topic, To: maps.Collect(slices.All(head.Ends))}))
+	unread = cmp.Or(unheaded, unread)
 	e.expect(faults != nil && unread != nil, "a damaged archive fails to verify and to be read", faults, unread)
 	if err := cmp.Or(e.govern("archive", "copy", second, first), e.noteArchive(ctx, first, sent), e.noteArchive(ctx, second, sent)); err != nil {
 		return err
 	}
-	for _, span := range []tallylog.Span{{Topic: e.topic, Key: payee.Value}, {Topic: e.topic, Header: &payee}} {
+	if head, err = a.Head(ctx, e.topic); err != nil {
+		return err
+	}
+	ends := maps.Collect(slices.All(head.Ends))
+	for _, span := range []tallylog.Span{{Topic: e.topic, To: ends, Key: payee.Value}, {Topic: e.topic, To: ends, Header: &payee}} {
 		found, err := collect(a.Read(ctx, span))
 		e.expect(uint64(len(found)) == o.number, "a search of an archive misses nothing", len(found), err)
 	}
