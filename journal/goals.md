@@ -15,7 +15,7 @@ Each figure at the full load is one run of `3f64eb58` on crowded machines, so no
 | `brief-day.toml` usual 10 s after the outage | Met once: 9 s |
 | `worst.toml` passes, and is usual within 20 s of each upset | Missed: 6 lanes lost, and 17, 13 and 21 s |
 | `everything.toml` across four sites | Not measured |
-| Two members' hostile workers delay no event by over three stall ages | Met in the model: 2.8 |
+| Two members' hostile workers delay no event by over three stall ages | Met in the model: 2.8, with no backlog. After an outage or beside a wide flood, they keep lanes late for minutes |
 | Ten times the spool's memory drains at three times the load | Met in simulation: 6. Missed after every server is killed: under 2 |
 | A late event costs at most 1.5 times a fresh one | Not measured |
 | At twice capacity, delivery stays above 90% of its peak | Met in simulation |

@@ -93,7 +93,7 @@ Only the chosen design was built. The others were judged by argument.
 | One of a member's two Kafka consumers hangs for 40 s, on real processes: the longest wait | Over 25 s | 14.2 s |
 | `rogue-workers.toml` on real processes, cut to 128 lanes, 39 workers and 400 events/s: until 95% of lanes are on time | Allowed 15 s | 10.5 s, and no healthy worker lost a lane |
 
-Each is one run, and the earlier judge's are mostly its tests' bounds. Nothing ran at the full load or on separate machines.
+Each is one run, and the earlier judge's are mostly its tests' bounds. At the full load on separate machines, [`brief-day.toml` passed, and `worst.toml` cost healthy workers 6 lanes](spool.md#on-separate-machines), where they had lost 4,478.
 
 ## Tests that changed
 

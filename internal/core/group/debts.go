@@ -21,7 +21,7 @@ const maxDebtFields = 6 * MaxDebts
 // noteDebts takes one broker's statement, which counts until a steady time. It passes over what is malformed or outdated.
 func (gs *Groups) noteDebts(env Env, seat wire.Seat, until int64, encoded []byte) {
 	var debts wire.Debts
-	if len(encoded) == 0 || env.Cluster.Rules() < identity.SeventhRules || wire.DecodeAtMost(maxDebtFields, encoded, &debts) != nil {
+	if len(encoded) == 0 || !env.seventhRules() || wire.DecodeAtMost(maxDebtFields, encoded, &debts) != nil {
 		return
 	}
 	state := func(untils *[]int64) {

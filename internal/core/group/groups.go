@@ -56,6 +56,8 @@ func (env Env) fifthRules() bool { return env.Cluster.Rules() >= identity.FifthR
 
 func (env Env) sixthRules() bool { return env.Cluster.Rules() >= identity.SixthRules }
 
+func (env Env) seventhRules() bool { return env.Cluster.Rules() >= identity.SeventhRules }
+
 // Lanes gives each lane's oldest kept offset and its end.
 type Lanes interface {
 	Start(lane.ID) uint64

@@ -143,7 +143,7 @@ func (gs *Groups) followRecovery(env Env) {
 
 // end closes a session and frees its lanes.
 func (g *group) end(env Env, s *session, cause wire.Cause) {
-	if cause == wire.Cause_CAUSE_SILENCE && env.Cluster.Rules() >= identity.SeventhRules {
+	if cause == wire.Cause_CAUSE_SILENCE && env.seventhRules() {
 		spareTurns(g, env, s.Id)
 	}
 	for number, l := range g.Lanes {
