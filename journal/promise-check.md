@@ -1,10 +1,51 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges [the 177 promises](promises.md) on real processes: 15 wholly, 136 in part, and 26 not at all. [Its last runs](#the-last-runs) broke P36, and left the promises on full disks and failing buckets unjudged. It plays one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
+[The audit](../docs/testing.md#the-audit) judges [the 177 promises](promises.md) on real processes: 15 wholly, 136 in part, and 26 not at all. [Its last runs](#the-last-runs) were 21 of the 31, after the last fixes. Twenty held, among them the nine that had broken before, but `readers` broke P36. The runs on full disks may stop where sends are held, before any disk is full. It plays one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
 
 **A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
 
 ## The last runs
+
+### After the fixes
+
+A model that did not write the code ran 21 of the 31 runs to their end at 47597f88, once each, with the default seeds and rates. Nine ran side by side on 32 cores, and the load average reached 194. **Twenty held and one broke.** The nine that had broken before all held. No check found an event lost, doubled, changed or out of order.
+
+| Run | Seed | Seconds | Result | Had nothing to judge |
+|---|---|---|---|---|
+| `keys` | 1 | 75 | held |  |
+| `upgrade` | 2 | 43 | held | `no-quorum-no-write` |
+| `recovery` | 3 | 51 | held | `only-liars-accused` |
+| `kafka` | 4 | 45 | held | `only-liars-accused` |
+| `outages` | 5 | 125 | held | `only-liars-accused` |
+| `readers` | 6 | 62 | broke `fewest-moves` |  |
+| `commands` | 7 | 104 | held |  |
+| `split` | 10 | 45 | held |  |
+| `retention` | 12 | 75 | held | `only-liars-accused` |
+| `full-disks` | 13 | 42 | held |  |
+| `stores` | 14 | 63 | held |  |
+| `no-stores` | 15 | 63 | held |  |
+| `results` | 18 | 103 | held | `only-liars-accused` |
+| `archives` | 20 | 88 | held | `only-liars-accused` |
+| `sites` | 21 | 78 | held | `only-liars-accused` |
+| `far-voters` | 22 | 84 | held |  |
+| `relays` | 24 | 91 | held | `no-quorum-no-write` |
+| `gateway` | 28 | 67 | held | `only-liars-accused` |
+| `buckets` | 29 | 66 | held | `only-liars-accused` |
+| `bursts` | 30 | 23 | held | `only-liars-accused` |
+| `spools` | 31 | 89 | held | `only-liars-accused` |
+
+**P36 is still broken.** In `readers`, which had held before, three workers had 8, 4 and 4 lanes at rest. It was not traced or run again.
+
+There was no time for `backups`, `closing`, `kcat`, `loss`, `members`, `recoveries`, `return`, `rot`, `siblings` and `voters`, or for the outside checker.
+
+The checker also read what had changed:
+
+- **`fewest-moves` is unchanged,** and [the fix for P36](bugs/groups/replacement-is-passed-over.md) is in the product. It is partial: a lane can still move twice if it is four fifths of a stall age late, or if its dead worker had committed nothing in the lanes that it held.
+- **`buckets` is as strict.** Its searches end at the archive's head, and must still find every event. Its read of a damaged archive now also counts an error from `Head` as the failure.
+- **`upgrade` is as strict,** and also demands that a revoked certificate is not renewed, though any error passes for that refusal.
+- **`full-disks` and `bursts` keep their checks, but [provoke less](bugs/testing/held-before-a-disk-was-low.md).** Their wait now ends when sends are held, even one member's, if no lane grows. So they no longer show that disks which really filled drain unaided, and P55 and P183 are judged only that far. Counting the spool's files is stricter.
+
+### Before the fixes
 
 A model that did not write the code ran each of the 31 runs of `JOBS=3 .ci/promises` once, with its default seed and rate: 13 at 5fee8422 in 350 s, and 18 at d61098df in 593 s. They shared 14 cores with [the outside checker](#the-outside-checker), and the cores were full. The load average of the whole machine, whose other 18 cores had other work, was 54 to 166.
 
@@ -45,7 +86,7 @@ A model that did not write the code ran each of the 31 runs of `JOBS=3 .ci/promi
 | `bursts` | 30 | d61098df | 101 | broke `progress` |  |
 | `spools` | 31 | 5fee8422 | 69 | held | `only-liars-accused` |
 
-**P36 is broken.** When a dead worker's session ended, its lanes were shared out unevenly, as 5, 4, 4 and 3 or as 6, 6 and 4. About half a second later one lane moved again. In the four records that were read, another worker of the same member had joined in the meantime. By reading, `followTurns` begins a lane's turns at half a stall age, which is less than the session timeout, where the earlier rules waited for over a whole one. `keepTurns` then keeps the dead worker's lanes from its replacement, and the next review evens the counts. The records of `gateway` and `buckets` show the same counts, and were not traced.
+**P36 was broken.** When a dead worker's session ended, its lanes were shared out unevenly, as 5, 4, 4 and 3 or as 6, 6 and 4. About half a second later one lane moved again. In the four records that were read, another worker of the same member had joined in the meantime. By reading, `followTurns` begins a lane's turns at half a stall age, which is less than the session timeout, where the earlier rules waited for over a whole one. `keepTurns` then keeps the dead worker's lanes from its replacement, and the next review evens the counts. The records of `gateway` and `buckets` show the same counts, and were not traced.
 
 The other failures are the audit's own, by reading:
 
@@ -266,7 +307,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P52 | held in part | `progress` | all | Only under the audit's lies, and with no flood |
 | P53 | held in part | `catch-up-first` | `stores`, `no-stores` | Not a whole machine that is rolled back |
 | P54 | held in part | `one-order`, `acknowledged-is-stored`, `only-liars-accused` | all | Flipped bits. No failed sync or foreign folder |
-| P55 | held in part | `full-disks-drain` | `full-disks` | The disks' limit is the audit's, and not a file system's. Not the minute |
+| P55 | held in part | `full-disks-drain` | `full-disks` | The disks' limit is the audit's, and not a file system's. Sends may be held before a disk is full. Not the minute |
 | P56 | held in part | `powers-are-bounded` | `members` | Only that it says no with f voters dead |
 | P57 | held in part | `progress` | all | That silent links are replaced, but not how soon |
 | P58 | not exercised | | | No request is replayed on purpose |
@@ -384,7 +425,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P180 | held in part | `slow-brokers-give-way` | `relays` | Within 10 s, on one site |
 | P181 | held in part | `progress` | `relays` | A light load, and no jump to a checkpoint |
 | P182 | held in part | `clients-come-back`, `stored-once-in-order` | `return` | A light load on wide links |
-| P183 | held in part | `full-disks-drain` | `bursts` | Disks of 16 MiB. A traced build showed chapters giving up bundles there, but no check requires it |
+| P183 | held in part | `full-disks-drain` | `bursts` | Disks of 16 MiB. A traced build showed chapters giving up bundles there, but no check requires it, and sends may now be held first |
 | P184 | held in part | `proofs-hold` | all | The events that are proved |
 | P185 | not exercised | | | No gateway has users, and no id is unknown |
 | P186 | not exercised | | | No server has an audit log |
