@@ -34,7 +34,7 @@ A model that did not write the code ran 21 of the 31 runs to their end at 47597f
 | `bursts` | 30 | 23 | held | `only-liars-accused` |
 | `spools` | 31 | 89 | held | `only-liars-accused` |
 
-**P36 is still broken.** In `readers`, which had held before, three workers had 8, 4 and 4 lanes at rest. It was not traced or run again.
+**P36 is still broken.** In `readers`, which had held before, three workers had 8, 4 and 4 lanes at rest. One worker had left and another had fallen silent. About half a second later two lanes moved for balance, and then a third, and two of the three had only just moved. The cause was not traced, and the run was not repeated.
 
 There was no time for `backups`, `closing`, `kcat`, `loss`, `members`, `recoveries`, `return`, `rot`, `siblings` and `voters`, or for the outside checker.
 
