@@ -8,6 +8,8 @@
 
 **Attempts that failed.** Never ending the turn let a hostile member keep a lane for good, in `TestTwoMembersCannotKeepOneLaneStill`. Ending it at a whole stall age, for any cause, gave heirs lanes with no time left, and let idle workers that flap delay an event past the stall age. So did sparing the turn of every silent worker. A hostile one that commits first can still do that, within the bound for its member.
 
+**It is not wholly fixed.** Those six runs now hold, but `readers` (seed 6) then broke the same promise. One worker left, another fell silent, and the rest had 8, 4 and 4 lanes until two moved again. That is not traced, and has no marked test.
+
 **Test.** `TestADeadWorkersLanesMoveOnlyOnceThoughItsReplacementCameFirst`.
 
 **Found by** the check of the promises, by a model that did not write the code.
