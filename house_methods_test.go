@@ -16,7 +16,7 @@ const maxMethods = 80
 var oversized = map[string]int{
 	"broker/voter/order.Order": 247,
 	"client.Client":            92,
-	"client/fetch.Fetcher":     97,
+	"client/fetch.Fetcher":     88,
 	"core/control.State":       167,
 	"core/group.group":         113,
 	"format/identity.Cluster":  137,

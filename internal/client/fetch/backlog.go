@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client/fetch/sources"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -75,7 +76,7 @@ func (c *cursor) patience(now time.Time) time.Duration {
 		return f.patience()
 	case c.behind(now) || now.Sub(f.choice.backlogAt) < flowingPatience:
 		return max(flowingPatience, f.patience(), f.round())
-	case !c.flowing && len(f.active) < f.cluster().Quorum() && !f.choice.delayed:
+	case !c.flowing && len(f.active) < f.cluster().Quorum() && !f.conditions.Delayed():
 		// It may have just changed hands. Among n-f sources, no liars can hold it up.
 		return max(f.patience(), f.round())
 	}
@@ -106,5 +107,5 @@ func (c *cursor) excuse(cost uint64, since, now time.Time) {
 
 // waitedSince is how much of the time since then is not excused.
 func (c *cursor) waitedSince(since, now time.Time) time.Duration {
-	return now.Sub(c.fetcher.unexcused(later(since, c.excusedUntil)))
+	return now.Sub(c.fetcher.conditions.Unexcused(sources.Later(since, c.excusedUntil)))
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client/fetch/sources"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -343,7 +344,7 @@ func TestASoundSourceThatMakesWayStaysForTheNextCommitSoThatNothingIsSentAgain(t
 	c.vouching[0] = true // so that it does not commit
 	r.flow(100*ms, 0)
 	c.try(c.sources[5], heldUp)
-	c.sources[2].arrears = maxArrears
+	c.sources[2].Arrears = sources.MaxArrears
 	newest := c.cursor(0).trackOf(c.sources[5])
 	if r.flow(time.Second, 0); len(c.active) != 4 {
 		t.Fatalf("before the commit, the sources are %v", c.sourceIDs())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch/verify"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
@@ -15,7 +16,7 @@ import (
 // cursor is the consumer's place in one lane.
 type cursor struct {
 	fetcher     *Fetcher
-	number      uint32
+	id          lane.ID
 	epoch       uint64
 	committed   uint64
 	committedAt time.Time // or when it was opened
@@ -64,7 +65,7 @@ func (c *cursor) trackOf(s *source) *track {
 // Where commits are slow, it would send much before it was asked to vouch, and then all of that again.
 func (c *cursor) addTrack(s *source) {
 	f, from := c.fetcher, c.end()
-	if now := f.loop.Now(); c.vouching > 0 && (f.narrow(now) || now.Before(f.choice.catchingUpUntil)) {
+	if now := f.loop.Now(); c.vouching > 0 && (f.conditions.Narrow(now) || now.Before(f.choice.catchingUpUntil)) {
 		from = c.resumeAt()
 	}
 	c.addTrackFrom(s, from)
@@ -77,7 +78,7 @@ func (c *cursor) addTrackFrom(s *source, from uint64) {
 	f := c.fetcher
 	var receipt *delivery.Receipt
 	if f.cfg.Group != "" {
-		receipt = delivery.NewReceipt(f.hello, c.number, c.epoch, from)
+		receipt = delivery.NewReceipt(f.hello, c.id.Number, c.epoch, from)
 	}
 	t := &track{Copy: c.verifier.Add(s.id, from, receipt), cursor: c, source: s, id: f.newID()}
 	if from < c.end() {
@@ -86,7 +87,7 @@ func (c *cursor) addTrackFrom(s *source, from uint64) {
 		t.headsOnly = s.role == attesting
 	}
 	c.tracks = append(c.tracks, t)
-	s.change(c.number)
+	s.change(c.id.Number)
 	c.retireTracks()
 }
 
@@ -94,7 +95,7 @@ func (c *cursor) removeTrack(s *source) {
 	if t := c.trackOf(s); t != nil {
 		c.tracks = slices.DeleteFunc(c.tracks, func(other *track) bool { return other == t })
 		c.verifier.Remove(s.id)
-		s.change(c.number)
+		s.change(c.id.Number)
 		c.disputed = false
 		c.repay()
 	}
@@ -112,8 +113,8 @@ func (c *cursor) fail(err error) {
 	if !c.stopped {
 		c.stop()
 		c.fetcher.post(func() {
-			if c.fetcher.cursor(c.number) == c {
-				c.fetcher.cfg.Failed(c.number, err)
+			if c.fetcher.cursor(c.id.Number) == c {
+				c.fetcher.cfg.Failed(c.id.Number, err)
 			}
 		})
 	}
@@ -129,14 +130,14 @@ func (c *cursor) checkTrimmed() {
 		}
 	}
 	if start > c.end() {
-		c.fail(fmt.Errorf("lane %d, offset %d: %w", c.number, c.end(), client.ErrTrimmed))
+		c.fail(fmt.Errorf("lane %d, offset %d: %w", c.id.Number, c.end(), client.ErrTrimmed))
 		return
 	}
 	if c.fetcher.cfg.Group == "" && slices.ContainsFunc(c.tracks, func(t *track) bool { return t.unreadable }) &&
 		quorum.Count(c.tracks, func(t *track) bool {
 			return t.denies() && t.unreadable && t.Known() == c.end() || t.trimmedTo > c.end()
 		}) >= c.fetcher.cluster().Quorum() {
-		c.fail(fmt.Errorf("lane %d, offset %d is only in archives, and too few brokers can read theirs: their logs say why", c.number, c.end()))
+		c.fail(fmt.Errorf("lane %d, offset %d is only in archives, and too few brokers can read theirs: their logs say why", c.id.Number, c.end()))
 		return
 	}
 	// Retention passes no group that can go on, so a commit went through whose result was lost.
@@ -211,7 +212,7 @@ func (f *Fetcher) announce() {
 	f.unannounced = make([]*cursor, 0, len(cursors))
 	for _, c := range cursors {
 		if len(c.ready) > 0 && !f.closed {
-			f.cfg.Ready(c.number)
+			f.cfg.Ready(c.id.Number)
 		}
 	}
 }
@@ -235,7 +236,7 @@ func (c *cursor) mendTracks() {
 		}
 		if t.source.role == attesting && !t.headsOnly && len(f.active) == f.witnesses() {
 			t.headsOnly = true
-			t.source.change(c.number)
+			t.source.change(c.id.Number)
 		}
 	}
 }

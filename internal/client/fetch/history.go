@@ -57,10 +57,10 @@ func (f *Fetcher) noteHeights() {
 
 // noteVerified follows each release of a cursor's events.
 func (h *History) noteVerified(c *cursor) {
-	if topic := c.fetcher.cfg.Topic; h.seen.Topic != topic {
+	if topic := c.id.Topic; h.seen.Topic != topic {
 		h.seen.Topic, h.lanes = topic, map[uint32]reach{}
 	}
-	r := h.lanes[c.number]
+	r := h.lanes[c.id.Number]
 	if r.hashed() && c.end() <= r.End {
 		return
 	}
@@ -73,7 +73,7 @@ func (h *History) noteVerified(c *cursor) {
 	if c.ready[len(c.ready)-1].Lost() {
 		r.Chain = incomparable
 	}
-	h.lanes[c.number] = r
+	h.lanes[c.id.Number] = r
 }
 
 // followEra goes on in the client's era, if that has all that the consumer has seen. It follows each status.

@@ -26,7 +26,7 @@ func (s *source) noteFrame(down *wire.FeedDown) {
 	// It grows by half a survey's worth, so that a distant source can still fill the link.
 	window := leastInflow + in.last/2
 	most := in.read + window
-	if f.cfg.Group == "" || !f.narrow(f.arrived) {
+	if f.cfg.Group == "" || !f.conditions.Narrow(f.arrived) {
 		most = 0
 	}
 	if most == 0 && in.most > 0 || most >= in.most+window/2 {

@@ -17,7 +17,7 @@ func TestASourceThatKeepsItsLoansIsDropped(t *testing.T) {
 	liar, down := c.active[0], &wire.FeedDown{Height: c.active[0].height}
 	for _, cursor := range c.cursors {
 		down.Notices = append(down.Notices, &wire.FeedNotice{
-			Lane: cursor.number, Subscription: cursor.trackOf(liar).id, Reason: &wire.FeedNotice_Needs{Needs: delivery.MaxCost},
+			Lane: cursor.id.Number, Subscription: cursor.trackOf(liar).id, Reason: &wire.FeedNotice_Needs{Needs: delivery.MaxCost},
 		})
 	}
 	c.hand(liar, down, nil)

@@ -70,7 +70,7 @@ func (f *Fetcher) starved() bool {
 }
 
 func (s *source) whyDropped() reason {
-	if s.arrears > 0 {
+	if s.Arrears > 0 {
 		return lostTrial
 	}
 	return notNeeded

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client/fetch/sources"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -82,7 +83,7 @@ func TestASlowSourceCannotMakeABacklogOfAnOutagesExcuse(t *testing.T) {
 		r.world.RunFor(20 * ms)
 	}
 	c.mustCatchUp(time.Second)
-	c.mustHaveWaitedAtMost(busyPatience + 200*ms)
+	c.mustHaveWaitedAtMost(sources.BusyPatience + 200*ms)
 }
 
 // A source that was dropped rests for a moment, and its new connection's first status comes before that is over.

@@ -3,23 +3,13 @@ package fetch
 import (
 	"testing"
 	"time"
-
-	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
-
-func TestThePauseFollowsHowLateTimersRun(t *testing.T) {
-	for lateness, want := range map[time.Duration]time.Duration{0: 0, 2 * ms: 0, 3 * ms: 16 * ms, 7 * ms: 64 * ms, time.Second: delivery.MaxTick} {
-		if got := pauseFor(lateness); got != want {
-			t.Errorf("timers that run %v late give a pause of %v, want %v", lateness, got, want)
-		}
-	}
-}
 
 func TestOneLateTimerAsksForNoPause(t *testing.T) {
 	_, c := stopped(t)
 	for i, late := range []time.Duration{0, 40 * ms, 0, 0, 40 * ms, 0, 40 * ms, 0, 0} {
-		if c.noteLateness(late); (c.pause > 0) != (i >= 6) {
-			t.Fatalf("after timer %d, the pause is %v", i, c.pause)
+		if c.noteLateness(late); (c.conditions.Pause() > 0) != (i >= 6) {
+			t.Fatalf("after timer %d, the pause is %v", i, c.conditions.Pause())
 		}
 	}
 }

@@ -30,7 +30,7 @@ type width struct {
 
 func (f *Fetcher) base() uint64 {
 	most := maxBase
-	if f.narrow(f.loop.Now()) {
+	if f.conditions.Narrow(f.loop.Now()) {
 		most = narrowBase
 	}
 	lanes := max(len(f.cursors), 1)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client/fetch/sources"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -33,7 +34,7 @@ func TestOneSpareHidesSourcesThatPauseInTurnAndGoesWhenTheyNoLongerDo(t *testing
 	c := r.consume(1, 0)
 	r.flow(100*ms, 0)
 	r.pause(1)
-	c.mustHaveWaitedAtMost(minPatience + 10*ms)
+	c.mustHaveWaitedAtMost(sources.MinPatience + 10*ms)
 	c.vouchDelay = 0
 	for i := range 3 * 4 {
 		r.pause(c.active[i%4].id)
@@ -91,7 +92,7 @@ func TestBesideTwoLiarsAWorkerKeepsEveryHonestSourceWhileSomeAreLateInSpells(t *
 	}
 	spells(5)
 	// One long pause must not put an honest broker behind the liars for good.
-	r.brokers[4].lateUntil = r.world.Now().Add(2 * onePause)
+	r.brokers[4].lateUntil = r.world.Now().Add(2 * sources.OnePause)
 	r.flow(time.Second, 0)
 	spells(5)
 	added, told := c.added(), r.tally.Counts()["withhold"]
@@ -152,7 +153,7 @@ func TestANewWorkerWithASpareGetsItsFirstEventsAtOnceBesideTwoLiars(t *testing.T
 		c.choice.spareUntil = r.world.Now().Add(spareStay)
 		r.world.RunFor(50 * ms)
 		c.open(0, 0)
-		if r.world.RunFor(minPatience / 2); c.next[0] == 0 {
+		if r.world.RunFor(sources.MinPatience / 2); c.next[0] == 0 {
 			t.Errorf("worker %d has had no event, with sources %v", id+1, c.sourceIDs())
 		}
 		r.flow(3*time.Second, 0)
