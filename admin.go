@@ -128,6 +128,12 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 		if change.apply == nil {
 			return nil, errors.New("a Change must come from one of this package's functions")
 		}
+		if change.resumes {
+			if !identity.RetentionPaused(current) {
+				return nil, errors.New("retention is not paused")
+			}
+			next.Settings.RetentionResumedIn = current.Era().Serial
+		}
 		err := change.apply(next)
 		if err == nil && change.faulty != nil {
 			err = identity.SetFaulty(next, current.Roster(), *change.faulty)

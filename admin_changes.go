@@ -22,6 +22,7 @@ type Change struct {
 	creates    bool   // that group
 	dictionary []byte
 	faulty     *int
+	resumes    bool // retention
 }
 
 var needsEdit = Change{apply: func(*wire.Cluster) error { return errors.New("an update needs a function that edits") }}
@@ -136,11 +137,18 @@ func UpdateSettings(edit func(*Settings)) Change {
 		return needsEdit
 	}
 	return Change{apply: func(c *wire.Cluster) error {
-		settings := config.SettingsOf(c.Settings)
+		settings, resumed := config.SettingsOf(c.Settings), c.Settings.GetRetentionResumedIn()
 		edit((*Settings)(&settings))
 		c.Settings = settings.Wire()
+		c.Settings.RetentionResumedIn = resumed
 		return nil
 	}}
+}
+
+// ResumeRetention lets brokers and archivers remove events again, after a recovery that may have lost votes.
+// First repeat any that listed an archive, made a group, or raised an age or a size.
+func ResumeRetention() Change {
+	return Change{apply: func(*wire.Cluster) error { return nil }, resumes: true}
 }
 
 // Ban shuts out a member's clients and relays, or lets them back. Its broker goes on.

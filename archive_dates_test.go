@@ -268,6 +268,7 @@ func TestAnArchiveKeepsALongerAgeThatARecoveryGaveUpUntilTheNextVoteOnIt(t *test
 			r.catchUpFor(cluster.Client(0), age)
 			for i, from := range []*recoverytest.Backup{backup, older} {
 				from.Recover()
+				applyChanges(t, cluster, tallylog.ResumeRetention())
 				if r.catchUpFor(cluster.Client(0), 2*age); r.verify().Events != 40 {
 					t.Fatalf("after recovery %d, it has %+v", i, r.verify())
 				}
@@ -282,6 +283,27 @@ func TestAnArchiveKeepsALongerAgeThatARecoveryGaveUpUntilTheNextVoteOnIt(t *test
 			}
 		})
 	}
+}
+
+// No archiver saw the vote for the longer age, so none could keep to it.
+func TestAnArchiveDeletesNothingAfterARecoveryUntilRetentionIsResumed(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		const age = 20 * time.Second
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		r := newArchiveRig(t, cluster.Client(0))
+		applyChanges(t, cluster, archiveFor(age, "bank-0"), briefRetention, tallylog.DeleteGroup(tallytest.Group))
+		r.addSteps(cluster.Client(0), 1)
+		backup := recoverytest.BackUp(t, cluster)
+		applyChanges(t, cluster, archiveFor(time.Hour, "bank-0"))
+		backup.Recover()
+		if r.catchUpFor(cluster.Client(0), 2*age); r.verify().Events != 40 {
+			t.Fatalf("after the recovery, it has %+v", r.verify())
+		}
+		applyChanges(t, cluster, tallylog.ResumeRetention())
+		if r.catchUpFor(cluster.Client(0), 2*age); r.verify().Events > 0 {
+			t.Errorf("with retention resumed, it has %+v", r.verify())
+		}
+	})
 }
 
 func TestACopyOfAnArchiveIsFreshenedAfterClocksWereSetBack(t *testing.T) {

@@ -78,8 +78,9 @@ var sixthRulesFields = map[protoreflect.FullName]bool{
 
 // seventhRulesFields are those that requests gained with the seventh rules.
 var seventhRulesFields = map[protoreflect.FullName]bool{
-	"tallylog.RenewProducer.awaited_topics": true,
-	"tallylog.Silence.debts":                true,
+	"tallylog.RenewProducer.awaited_topics":  true,
+	"tallylog.Settings.retention_resumed_in": true,
+	"tallylog.Silence.debts":                 true,
 }
 
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.

@@ -501,9 +501,10 @@ type BrokerStatus struct {
 	Lacking            []byte                 `protobuf:"bytes,120,opt,name=lacking,proto3" json:"lacking,omitempty"`                    // an encoded Lost: what it has failed to get, with what is voted lost already. Only admins get it
 	// By seat, a bit for each of that member's stores, or else for its broker, that it has no connection to pull from.
 	// It is empty if the broker lists stores, which pull in its place.
-	Unreached []uint32     `protobuf:"varint,160,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
-	Problems  []*Problem   `protobuf:"bytes,170,rep,name=problems,proto3" json:"problems,omitempty"` // none from a broker of an earlier release
-	HeldSends []*HeldSends `protobuf:"bytes,180,rep,name=held_sends,json=heldSends,proto3" json:"held_sends,omitempty"`
+	Unreached       []uint32     `protobuf:"varint,160,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	Problems        []*Problem   `protobuf:"bytes,170,rep,name=problems,proto3" json:"problems,omitempty"` // none from a broker of an earlier release
+	HeldSends       []*HeldSends `protobuf:"bytes,180,rep,name=held_sends,json=heldSends,proto3" json:"held_sends,omitempty"`
+	RetentionPaused bool         `protobuf:"varint,185,opt,name=retention_paused,json=retentionPaused,proto3" json:"retention_paused,omitempty"` // since a recovery
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -875,6 +876,13 @@ func (x *BrokerStatus) GetHeldSends() []*HeldSends {
 		return x.HeldSends
 	}
 	return nil
+}
+
+func (x *BrokerStatus) GetRetentionPaused() bool {
+	if x != nil {
+		return x.RetentionPaused
+	}
+	return false
 }
 
 func (x *BrokerStatus) GetRoundTrip() int64 {
@@ -1278,7 +1286,7 @@ const file_front_proto_rawDesc = "" +
 	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\x12!\n" +
 	"\fown_revision\x18( \x01(\x04R\vownRevision\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\x8d\r\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\xb9\r\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -1335,7 +1343,8 @@ const file_front_proto_rawDesc = "" +
 	"\tunreached\x18\xa0\x01 \x03(\rR\tunreached\x12.\n" +
 	"\bproblems\x18\xaa\x01 \x03(\v2\x11.tallylog.ProblemR\bproblems\x123\n" +
 	"\n" +
-	"held_sends\x18\xb4\x01 \x03(\v2\x13.tallylog.HeldSendsR\theldSends\x12\x1d\n" +
+	"held_sends\x18\xb4\x01 \x03(\v2\x13.tallylog.HeldSendsR\theldSends\x12*\n" +
+	"\x10retention_paused\x18\xb9\x01 \x01(\bR\x0fretentionPaused\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +

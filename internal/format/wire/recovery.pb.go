@@ -403,11 +403,12 @@ type RecoveryStatement struct {
 	GiveUp        bool                   `protobuf:"varint,6,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"` // later blocks are kept only as far as some sealed broker can execute them
 	Running       bool                   `protobuf:"varint,7,opt,name=running,proto3" json:"running,omitempty"`             // it is to free a sealed broker, so it holds even though the others go on
 	Runs          []*RecoveryRun         `protobuf:"bytes,8,rep,name=runs,proto3" json:"runs,omitempty"`
-	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,9,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // that f+1 have signed for, smallest first
-	Members       []*Member              `protobuf:"bytes,10,rep,name=members,proto3" json:"members,omitempty"`        // the newest keys and addresses that can be proved
-	Keys          *ChainStage            `protobuf:"bytes,11,opt,name=keys,proto3" json:"keys,omitempty"`              // and how new those are
-	Roster        []byte                 `protobuf:"bytes,12,opt,name=roster,proto3" json:"roster,omitempty"`          // that goes with them, as in an Opening
-	Rules         uint32                 `protobuf:"varint,13,opt,name=rules,proto3" json:"rules,omitempty"`           // likewise
+	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,9,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`             // that f+1 have signed for, smallest first
+	Members       []*Member              `protobuf:"bytes,10,rep,name=members,proto3" json:"members,omitempty"`                    // the newest keys and addresses that can be proved
+	Keys          *ChainStage            `protobuf:"bytes,11,opt,name=keys,proto3" json:"keys,omitempty"`                          // and how new those are
+	Roster        []byte                 `protobuf:"bytes,12,opt,name=roster,proto3" json:"roster,omitempty"`                      // that goes with them, as in an Opening
+	Rules         uint32                 `protobuf:"varint,13,opt,name=rules,proto3" json:"rules,omitempty"`                       // likewise
+	KeepsAll      bool                   `protobuf:"varint,14,opt,name=keeps_all,json=keepsAll,proto3" json:"keeps_all,omitempty"` // from the seventh rules: not even f liars could hide a decided block from it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +532,13 @@ func (x *RecoveryStatement) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
+}
+
+func (x *RecoveryStatement) GetKeepsAll() bool {
+	if x != nil {
+		return x.KeepsAll
+	}
+	return false
 }
 
 type RecoveryRun struct {
@@ -922,7 +930,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\fRecoveryPlan\x12,\n" +
 	"\baccounts\x18\x01 \x03(\v2\x10.tallylog.SignedR\baccounts\x12$\n" +
 	"\x05links\x18\x02 \x03(\v2\x0e.tallylog.LinkR\x05links\x122\n" +
-	"\aearlier\x18\x03 \x03(\v2\x18.tallylog.SignedRecoveryR\aearlier\"\xa4\x03\n" +
+	"\aearlier\x18\x03 \x03(\v2\x18.tallylog.SignedRecoveryR\aearlier\"\xc1\x03\n" +
 	"\x11RecoveryStatement\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
@@ -937,7 +945,8 @@ const file_recovery_proto_rawDesc = "" +
 	" \x03(\v2\x10.tallylog.MemberR\amembers\x12(\n" +
 	"\x04keys\x18\v \x01(\v2\x14.tallylog.ChainStageR\x04keys\x12\x16\n" +
 	"\x06roster\x18\f \x01(\fR\x06roster\x12\x14\n" +
-	"\x05rules\x18\r \x01(\rR\x05rules\"\x8b\x01\n" +
+	"\x05rules\x18\r \x01(\rR\x05rules\x12\x1b\n" +
+	"\tkeeps_all\x18\x0e \x01(\bR\bkeepsAll\"\x8b\x01\n" +
 	"\vRecoveryRun\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +

@@ -437,6 +437,7 @@ type TopicRetention struct {
 	BesideBytes   uint64   `protobuf:"varint,16,opt,name=beside_bytes,json=besideBytes,proto3" json:"beside_bytes,omitempty"` // the part of kept_bytes that does not count toward the limit
 	Hold          Hold     `protobuf:"varint,17,opt,name=hold,proto3,enum=tallylog.Hold" json:"hold,omitempty"`
 	HeldWriters   []uint32 `protobuf:"varint,18,rep,packed,name=held_writers,json=heldWriters,proto3" json:"held_writers,omitempty"` // members whose sends wait even with no hold, for what they added beside the limit
+	Paused        bool     `protobuf:"varint,25,opt,name=paused,proto3" json:"paused,omitempty"`                                     // since a recovery, in every topic
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +561,13 @@ func (x *TopicRetention) GetHeldWriters() []uint32 {
 		return x.HeldWriters
 	}
 	return nil
+}
+
+func (x *TopicRetention) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 // ArchiveClaim is a member's word that its archive has a topic's steps up to one. With no height, it takes all earlier ones back.
@@ -840,7 +848,7 @@ const file_retention_proto_rawDesc = "" +
 	"\aearlier\x18\x0e \x01(\fR\aearlier\x12\x1f\n" +
 	"\vbatch_count\x18\x0f \x01(\x04R\n" +
 	"batchCount\x12!\n" +
-	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\xfb\x03\n" +
+	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\x93\x04\n" +
 	"\x0eTopicRetention\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x01 \x01(\x04R\tkeptBytes\x12\x1f\n" +
@@ -860,7 +868,8 @@ const file_retention_proto_rawDesc = "" +
 	"\x03due\x18\x0f \x01(\x04H\x01R\x03due\x88\x01\x01\x12!\n" +
 	"\fbeside_bytes\x18\x10 \x01(\x04R\vbesideBytes\x12\"\n" +
 	"\x04hold\x18\x11 \x01(\x0e2\x0e.tallylog.HoldR\x04hold\x12!\n" +
-	"\fheld_writers\x18\x12 \x03(\rR\vheldWritersB\f\n" +
+	"\fheld_writers\x18\x12 \x03(\rR\vheldWriters\x12\x16\n" +
+	"\x06paused\x18\x19 \x01(\bR\x06pausedB\f\n" +
 	"\n" +
 	"_held_laneB\x06\n" +
 	"\x04_due\"\xa8\x01\n" +

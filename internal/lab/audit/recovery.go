@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // wayBack is how a state of the cluster is saved, how its servers are stopped later, and how they start on that state.
@@ -233,7 +235,17 @@ func (r *run) recoverFrom(ctx context.Context, lost []*node, began int64) error 
 		return err
 	}
 	r.note(Entry{Kind: Recovered, Began: began, Brokers: indexes(lost), Status: &status})
-	return nil
+	return r.resumeRetention(ctx)
+}
+
+// resumeRetention follows a recovery, which loses none of the audit's votes.
+func (r *run) resumeRetention(ctx context.Context) error {
+	return await(ctx, "retention to be resumed", func(ctx context.Context) bool {
+		if _, err := r.client.DescribeCluster(ctx); err != nil {
+			return false
+		}
+		return !identity.RetentionPaused(blocking.Of(r.client).Cluster()) || r.govern("cluster", "resume-retention") == nil
+	})
 }
 
 // statusOnceStarted gives the brokers longestFault to find what they have lost, from when all listen. One

@@ -102,6 +102,7 @@ func (s *rescuer) watch() {
 	height, executed := r.witness.height, s.executed()
 	s.admin.Loop.After(rescueEvery*time.Duration(1+min(s.stalled, 4)), func() {
 		_ = s.admin.Trust.Follow(r.exported.Chain().Links()...) // it may know more
+		s.resumeRetention()
 		switch {
 		case r.witness.abstaining != 0: // blocks are only slow
 			s.watch()
@@ -115,6 +116,20 @@ func (s *rescuer) watch() {
 			s.watch()
 		}
 	})
+}
+
+// resumeRetention proposes that, for as long as a recovery has it paused.
+func (s *rescuer) resumeRetention() {
+	r := s.run
+	if !slices.ContainsFunc(s.statuses(), (*wire.BrokerStatus).GetRetentionPaused) {
+		return
+	}
+	if r.addAdmins(); identity.RetentionPaused(r.exported.Cluster()) {
+		next := r.nextConfig()
+		next.Settings.RetentionResumedIn = r.exported.Cluster().Era().Serial
+		proposeAmong(pick(r.rand, r.admins), r.admins, &wire.Propose{Next: next})
+		r.result.Fired["resume-retention"]++
+	}
 }
 
 func (s *rescuer) statuses() (all []*wire.BrokerStatus) {

@@ -66,7 +66,14 @@ func NewPlan(chain *identity.Chain, accounts []*wire.Signed, earlier ...*wire.Si
 	p.chooseCheckpoints()
 	p.chooseSerial()
 	p.Statement.Running = p.onlyFrees() && !p.Statement.GiveUp
+	p.Statement.KeepsAll = identity.Rules(p.Statement.Rules) >= identity.SeventhRules && !p.MayLoseVotes()
 	return p, nil
+}
+
+// MayLoseVotes reports whether the plan may give up a decided block, if f of the brokers lie.
+func (p *Plan) MayLoseVotes() bool {
+	_, traced := p.Traces()
+	return p.Statement.GetGiveUp() || traced > 0 || p.LiarsToLose() <= p.Cluster.Faulty()
 }
 
 // onlyFrees reports whether none but sealed brokers need the plan. Those cannot rejoin, so they stay marked while the others go on.

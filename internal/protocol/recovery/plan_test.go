@@ -126,3 +126,16 @@ func TestALiarCannotCrowdOutAnHonestCheckpointOrAddItsOwn(t *testing.T) {
 		t.Errorf("got %v", s.Checkpoints)
 	}
 }
+
+func TestAPlanSaysThatItKeepsAllOnlyIfLiarsCouldHideNoBlock(t *testing.T) {
+	for marked := range 5 {
+		p := mustPlan(t, func(all []*wire.RecoveryAccount) {
+			for i, a := range all {
+				a.Whole = i >= marked
+			}
+		})
+		if got := p.Statement.GetKeepsAll(); got != (marked <= 1) {
+			t.Errorf("with %d brokers of 4 marked, it says %v", marked, got)
+		}
+	}
+}

@@ -278,6 +278,9 @@ func (s *Sitting) Cut(state *control.State) (carried []*control.Decided, _ error
 			return nil, err
 		}
 	}
+	if kept := state.Cluster(); max(kept.Rules(), identity.Rules(opening.Rules)) >= identity.SeventhRules {
+		opening.PausesRetention = !s.Plan.GetKeepsAll() || identity.RetentionPaused(kept)
+	}
 	block, err := state.OpenNext(control.OpeningBlock(opening.Last+1, wire.Encode(opening)))
 	if err != nil {
 		return nil, err

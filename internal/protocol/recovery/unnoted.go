@@ -4,7 +4,7 @@ package recovery
 // Those that signed are among them, since no signature shows that its folder has noted all of its member's.
 func (p *Plan) MayLoseRevocations() []string {
 	names := []string{}
-	if _, traced := p.Traces(); !p.Statement.GetGiveUp() && traced == 0 && p.LiarsToLose() > p.Cluster.Faulty() {
+	if !p.MayLoseVotes() {
 		return names
 	}
 	for id := range p.Cluster.Members() {

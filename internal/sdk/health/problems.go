@@ -52,6 +52,10 @@ const (
 	ProblemClock         = "clock"
 )
 
+// PausedRetention is why retention is paused, and the way forward.
+const PausedRetention = "a recovery may have lost votes that protect events: repeat any that listed an archive, " +
+	"made a group or raised an age or a size, and then run tallylog cluster resume-retention"
+
 func (s *Report) complain(kind, member, format string, args ...any) {
 	s.Problems = append(s.Problems, Problem{kind, member, fmt.Sprintf(format, args...)})
 }
@@ -83,6 +87,9 @@ func (s *Report) clusterProblems(cluster *identity.Cluster) []Problem {
 		if g.Owned > 0 {
 			add(ProblemLate, "the workers of group %s are behind in %d of its lanes: see tallylog group describe %[1]s", g.Group, g.Owned)
 		}
+	}
+	if quorum.Count(s.Brokers, func(b Broker) bool { return b.GetRetentionPaused() }) >= s.witnesses {
+		add(ProblemRetention, "retention is paused, since %s", PausedRetention)
 	}
 	for _, group := range s.HeldBy {
 		topic := cluster.Topic(wire.TopicID(cluster.Group(group).GetTopic()))

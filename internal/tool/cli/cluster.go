@@ -14,7 +14,7 @@ import (
 
 func (a *app) cluster() *cobra.Command {
 	return parent("cluster", "Show and change the settings that all members share",
-		a.clusterDescribe(), a.clusterHistory(), a.clusterUpdate(), a.clusterUpgrade(), a.clusterDeclareLost(), a.clusterExport())
+		a.clusterDescribe(), a.clusterHistory(), a.clusterUpdate(), a.clusterUpgrade(), a.clusterDeclareLost(), clusterResumeRetention(a), a.clusterExport())
 }
 
 func (a *app) clusterDescribe() *cobra.Command {
@@ -66,6 +66,18 @@ func (a *app) clusterUpdate() *cobra.Command {
 			given(cmd, "max-streams", &s.MaxStreams, flags.MaxStreams)
 		})
 	}))
+}
+
+func clusterResumeRetention(a *app) *cobra.Command {
+	return a.proposing(&cobra.Command{
+		Use: "resume-retention", Short: "Propose to remove expired events again, after a recovery",
+		Long: `Propose to remove expired events again, after a recovery.
+
+A recovery that may lose blocks may lose the votes in them, so brokers and archivers then remove nothing.
+First repeat each lost vote that listed an archive, made a group, or raised an age or a size.
+tallylog cluster history lists the votes that were kept.`,
+		Example: "  tallylog cluster resume-retention", Args: arguments(0),
+	}, offline(func([]string) tallylog.Change { return tallylog.ResumeRetention() }))
 }
 
 func (a *app) clusterExport() *cobra.Command {

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
+	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
@@ -151,7 +152,11 @@ func (a *app) recoverApply() *cobra.Command {
 			for _, name := range unlisted {
 				note("The admission of %s was in lost blocks. It is still a member, but %s", name, relist)
 			}
-			outcome := map[string]any{"height": era.Last, "era": era.Serial, "not_taken": unheard, "repeat_revocations": unrevoked, "unlisted_newcomers": unlisted}
+			paused := era.Terms.GetPausesRetention()
+			if paused {
+				note("Retention is paused, since %s.", health.PausedRetention)
+			}
+			outcome := map[string]any{"height": era.Last, "era": era.Serial, "not_taken": unheard, "repeat_revocations": unrevoked, "unlisted_newcomers": unlisted, "paused_retention": paused}
 			return a.print(outcome, func(t *table) {
 				t.row(fmt.Sprintf("The cluster is running again, above block %d.", era.Last))
 			})

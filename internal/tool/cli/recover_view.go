@@ -90,7 +90,9 @@ func planRisks(p *recovery.Plan) []string {
 	default:
 		add("%s, unless %d or more of %s hide later blocks or run on old disks that were not marked.", kept, liars, names(p.Whole()))
 	}
-	if p.Statement.GetGiveUp() || p.LiarsToLose() == 0 {
+	if p.MayLoseVotes() && identity.Rules(p.Statement.GetRules()) >= identity.SeventhRules {
+		add("Votes in any lost blocks are lost too, so a topic may no longer list its archives. Retention will pause until you have repeated them and run tallylog cluster resume-retention.")
+	} else if p.Statement.GetGiveUp() || p.LiarsToLose() == 0 {
 		add("Votes in lost blocks are lost too, so a topic may no longer list its archives, and retention then waits for none. Check each with tallylog topic describe before producers start.")
 	}
 	if ids, highest := p.Traces(); len(ids) > 0 {

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
@@ -50,11 +51,16 @@ func (v topicView) printRetention(t *table) {
 	if r.RemovedBy != "" {
 		t.row("last removed by", r.RemovedBy)
 	}
+	if r.Paused {
+		t.row("retention paused", health.PausedRetention)
+	}
 	if r.HeldLane != nil {
 		t.row("held", fmt.Sprintf("lane %d has expired events that a group has not committed; tallylog status names the group", *r.HeldLane))
 	}
 	const remedy = "; free some disk, or vote for a shorter age or a smaller size of the cluster"
 	switch {
+	case r.Hold == operator.HoldExpired && r.Paused:
+		t.row("sends wait", "the disks are nearly full of expired events; resume retention")
 	case r.Hold == operator.HoldExpired:
 		t.row("sends wait", "the disks are nearly full of expired events; run the groups and archivers that need them")
 	case r.Hold == operator.HoldCommits:

@@ -90,6 +90,8 @@ type TopicRetention struct {
 	Hold Hold `json:"hold,omitempty"`
 	// HeldWriters are members whose sends wait even with no Hold, for what they have added to BesideBytes.
 	HeldWriters []string `json:"held_writers,omitempty"`
+	// Paused is set from a recovery that may have lost votes, until members resume retention.
+	Paused bool `json:"paused,omitempty"`
 }
 
 // Hold is why a topic takes no events.
@@ -113,7 +115,7 @@ func Retention(ctx context.Context, client *tallylog.Client, name string) (*Topi
 	}
 	standing := &TopicRetention{
 		Age: tallylog.Duration{Duration: time.Duration(r.Age)}, KeptBytes: r.KeptBytes, LimitBytes: r.LimitBytes,
-		RemovedBy: RetentionLimit(wire.LimitName(r.RemovedBy)), HeldLane: r.HeldLane, BesideBytes: r.BesideBytes, Hold: holds[r.Hold],
+		RemovedBy: RetentionLimit(wire.LimitName(r.RemovedBy)), HeldLane: r.HeldLane, BesideBytes: r.BesideBytes, Hold: holds[r.Hold], Paused: r.Paused,
 	}
 	for _, member := range r.HeldWriters {
 		standing.HeldWriters = append(standing.HeldWriters, blocking.Of(client).Cluster().Member(wire.MemberID(member)).GetName())

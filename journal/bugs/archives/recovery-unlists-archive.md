@@ -6,10 +6,22 @@
 
 **What was done.** A plan that may lose blocks now says that lists of archives may go with them. An archiver warns, with the command, when its head lists it in history that was given up and the topic no longer does.
 
-**It is still open.** A warning stops no loss. The marked script `archive-awaited-after-recovery` appends an event after such a recovery, and retention removes it though no archive has it. The archiver then fails on that topic with "that history is no longer kept". It takes a recovery that loses decided blocks, which is past the faults that the guarantees cover. One with two of four disks emptied kept the lists. A lost vote for a longer retention must act alike.
+**That was not enough.** A warning stops no loss. The script `archive-awaited-after-recovery` appends an event after such a recovery, and retention removed it though no archive had it. A lost vote for a longer age, a larger size or a new group acted alike. So did one for a longer `archive_age` that no archiver had seen.
 
-A cure, not tried, is for an opening to say that blocks may be lost, and for retention then to remove nothing until a quorum has voted once in the new era. That changes plans, openings and execution, and would have the disks of every such cluster fill until that vote.
+**Fix.** Under version 7 of the rules, an opening pauses retention, unless its plan could lose no block even with f liars. Brokers and archivers then remove nothing, in any topic, until a vote writes that era's serial into the settings. The pause follows from the era and the configuration alone, so no snapshot changes, and an archiver can tell too. A later recovery that loses nothing carries the pause on. On short disks sends wait, as they do for a stopped group. `recover plan`, `recover apply`, `status` and `topic describe` name the cause and the command.
+
+| Option | Why not |
+|---|---|
+| Pause until any vote is applied in the new era, as was first sketched | The first vote that is repeated may not be the only one that was lost |
+| Have the opening set a flag in the configuration | Every such recovery would make a version, which clients must derive from the opening too |
+| Pause only if the plan loses blocks with no liar | One liar could then hide the block with the vote. Lost revocations go by the same test as this |
+| Have each signer note the lists, as it does revocations | A list takes a quorum's vote, and signers may have seen different versions |
+| Pause for a fixed time | It guesses how quick the members are |
+
+**Cost.** Nearly every recovery now takes one more vote, and disks fill until then. Clusters under earlier rules keep the fault.
+
+**What is left.** A lost vote that took a reader or writer off a list, banned a member or paused a group removes no event. It must still be repeated before producers start, and only the manual says so.
 
 **Why an archiver cannot mend it.** No remaining broker has those blocks, and to list an archive takes a quorum's vote, so neither one archiver nor one signer may put it back. To refuse would stop the archiver's other topics, for a list that members may not want back. An archiver that never stored a head under that listing cannot warn.
 
-**Test.** The script `archive-unlisted-by-recovery` fails without either message.
+**Tests.** The script `archive-unlisted-by-recovery` fails without either message. `archive-awaited-after-recovery` has lost its mark. `TestAfterARecoveryThatMayLoseVotesNothingGoesUntilMembersResumeRetentionInThatEra` covers ages and sizes, and `TestAnArchiveDeletesNothingAfterARecoveryUntilRetentionIsResumed` covers archivers. `TestAnArchiveKeepsALongerAgeThatARecoveryGaveUpUntilTheNextVoteOnIt` now resumes retention after each recovery, or the pause alone would pass it.
