@@ -15,7 +15,6 @@ import (
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/lab/clock"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/member"
@@ -65,10 +64,10 @@ func aDayBehind(t *testing.T) (*rig, *wire) {
 
 // The old connection stands for one on which the retry had just come when its gateway was suspended or cut off.
 func TestAPartitionsFirstBatchIsNotStoredAgainByARetryThatWasADayUnderWay(t *testing.T) {
-	known.Bug(t)
 	madeup.Test(t, func(t *testing.T) {
-		_, old := aDayBehind(t)
+		r, old := aDayBehind(t)
 		wantCode(t, old.append(dated(time.Now().UnixMilli(), produceRequest(appender.NewProducerID(8), 0, 0, "retried"))).ErrorCode, kerr.UnknownServerError)
+		r.wantStored("before")
 	})
 }
 
@@ -111,6 +110,18 @@ func TestKafkaJSsRetryAfterADayIsNotStoredThoughItIsDatedAnew(t *testing.T) {
 		}
 		wantCode(t, send(r.newProducerID(), 0, "its successor's"), nil)
 		r.wantLane("its successor's")
+	})
+}
+
+func TestOnlyAKafkaJSProducerThatWasNeverForgottenBeginsAPartitionThatASplitMade(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := splitRig(t)
+		send := func(id int64, value string) int16 {
+			return r.dial("p").insist(likeKafkaJS(dated(time.Now().UnixMilli(), produceRequest(id, 1, 0, keyIn(1, 2)+value)))).ErrorCode
+		}
+		wantCode(t, send(appender.NewProducerID(7), "retried"), kerr.UnknownServerError)
+		wantCode(t, send(r.newProducerID(), "new"), nil)
+		r.wantPlaces("1/0 new")
 	})
 }
 

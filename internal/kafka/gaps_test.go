@@ -27,9 +27,15 @@ func (c *classic) awaitRecall(w *wire) {
 
 func TestNoReaderOfItsCallerLetsAConsumerLeap(t *testing.T) {
 	for name, read := range map[string]func(c *classic, reader *wire){
-		"it comes later":     func(c *classic, reader *wire) { c.none(2); reader.one(0); reader.one(1); reader.one(2) },
-		"it came first":      func(_ *classic, reader *wire) { reader.one(0); reader.one(1); reader.one(2) },
-		"it stopped there":   func(_ *classic, reader *wire) { reader.one(0); reader.one(1); _ = reader.Close() },
+		"it comes later":   func(c *classic, reader *wire) { c.none(2); reader.one(0); reader.one(1); reader.one(2) },
+		"it came first":    func(_ *classic, reader *wire) { reader.one(0); reader.one(1); reader.one(2) },
+		"it stopped there": func(_ *classic, reader *wire) { reader.one(0); reader.one(1); _ = reader.Close() },
+		"it got all in one answer": func(_ *classic, reader *wire) {
+			eventually(reader, "it has all", func() bool {
+				records, _ := reader.fetch(0, 1<<20, fetchWait)
+				return len(records) == 3
+			})
+		},
 		"it goes on tailing": func(_ *classic, reader *wire) { reader.fetch(0, 1<<20, fetchWait); reader.none(3) },
 	} {
 		madeup.Run(t, name, func(t *testing.T) {

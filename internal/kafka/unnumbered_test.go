@@ -50,6 +50,21 @@ func TestAnUnnumberedBatchFromBeforeASplitNeverLandsBehindALaterOne(t *testing.T
 	}
 }
 
+// Its connection has had no refusal yet. It may be the same producer's, or a namesake's that has yet to learn of the split.
+func TestAnUnnumberedBatchByTheOldCountIsRefusedOnANewConnectionAndGoesOnByTheNew(t *testing.T) {
+	for name, gateway := range map[string]func(*rig) *rig{"at one gateway": func(r *rig) *rig { return r }, "at another": func(r *rig) *rig { return r.beside() }} {
+		madeup.Run(t, name, func(t *testing.T) {
+			r, moves := splitRig(t), keyIn(1, 2)
+			wantOffset(t, r.dial("p").insist(unnumbered(1, moves+"later")), 0)
+			w := gateway(r).dial("p")
+			wantCode(t, w.insist(unnumbered(0, moves+"earlier")).ErrorCode, kerr.InvalidRecord)
+			wantOffset(t, w.append(unnumbered(0, keyIn(0, 2)+"stays")), 0)
+			wantOffset(t, w.append(unnumbered(1, moves+"by the new count")), 1)
+			r.wantPlaces("0/0 stays", "1/0 later", "1/1 by the new count")
+		})
+	}
+}
+
 func TestAGatewayThatHasNotHeardOfASplitMovesNoUnnumberedRecordAndKeepsTheOthersInOrder(t *testing.T) {
 	for name, config := range map[string]tallytest.Config{"in the clear": {Lanes: 1}, "private": writeOnly(1)} {
 		madeup.Run(t, name, func(t *testing.T) {

@@ -22,7 +22,14 @@ const (
 	WriterLife = 24 * time.Hour
 	// WriterGrace is that after which it is forgotten if its room is needed.
 	WriterGrace = 15 * time.Minute
+	// Lately is too short a time for any run to have been forgotten, even if clocks differ by as much again.
+	Lately = WriterGrace / 2
 )
+
+// MadeLately reports whether every try of a run that was made at that Unix millisecond is still known at a block's time.
+func MadeLately(millis, blockTime int64) bool {
+	return time.Unix(0, blockTime).Sub(time.UnixMilli(millis)) < Lately
+}
 
 // minute counts elapsed time. Writers go a minute's worth at once, which keeps the search for them rare.
 type minute int64
@@ -142,7 +149,7 @@ func (w *writers) admit(env group.Env, member wire.MemberID, b *batch.Batch) (*w
 		if rivals && own.entries[r.Lane].MayRepeatRival(r.Note) {
 			inOrder = false
 		}
-		inOrder = inOrder && (rival || r.InOrder(t.Epoch, stamp) || stamp == batch.NoEntry && own.namesForebears(env, r))
+		inOrder = inOrder && (rival || r.InOrder(t.Epoch, stamp) || stamp == batch.NoEntry && own.mayBegin(env, r))
 		w.staged[r.Lane] = batch.StampOf(t.Epoch, batch.Next(r.First, r.Events))
 	}
 	for i := range t.Runs { // clear would take as long as the largest batch ever did
@@ -160,12 +167,23 @@ func (w *writers) admit(env group.Env, member wire.MemberID, b *batch.Batch) (*w
 	return nil, result
 }
 
-// namesForebears reports whether a run replaces what the writer has in the lanes that its own was split from.
-func (w *writer) namesForebears(env group.Env, r *batch.Run) bool {
+// mayBegin reports whether a run meets the condition on which it is to begin an entry. Its sender cannot
+// see to that, since the run may be under way for so long that another try is stored and forgotten.
+func (w *writer) mayBegin(env group.Env, r *batch.Run) bool {
+	if env.Cluster.Rules() < identity.SeventhRules {
+		return w.namesForebears(env, r, batch.NoEntry)
+	}
+	if made, dated := r.Replaces.Since(); dated {
+		return w.enrolled || MadeLately(made, env.Time)
+	}
+	return w.namesForebears(env, r, batch.NoEntry) || w.enrolled && w.namesForebears(env, r, batch.NoEntryYet)
+}
+
+// namesForebears reports whether a run replaces a stamp, beside what the writer has in the lanes that its own was split from.
+func (w *writer) namesForebears(env group.Env, r *batch.Run, stamp batch.Stamp) bool {
 	if env.Cluster.Rules() < identity.SixthRules {
 		return false
 	}
-	stamp := batch.NoEntry
 	for _, number := range lane.Forebears(env.Cluster.Topic(r.Lane.Topic), r.Lane.Number) {
 		stamp = stamp.Beside(w.entries[lane.ID{Topic: r.Lane.Topic, Number: number}].RivalStamp())
 	}

@@ -39,7 +39,12 @@ func (tb *table) send(member wire.MemberID, id batch.WriterID, first uint32, lan
 		t.Runs = append(t.Runs, batch.Run{Lane: lane.ID{Topic: 1, Number: number}, First: first, Events: 1, Replaces: batch.NoEntry})
 		tb.offsets[number] = 1e6 + 300*uint64(first)
 	}
-	b := &batch.Batch{Terms: batch.Terms{Trailer: t}, Events: make([]batch.Item, lanes)}
+	return tb.offer(member, t)
+}
+
+// offer returns nil if a batch was kept whose runs have one event each.
+func (tb *table) offer(member wire.MemberID, t *batch.Trailer) *wire.BatchResult {
+	b := &batch.Batch{Terms: batch.Terms{Trailer: t}, Events: make([]batch.Item, len(t.Runs))}
 	own, result := tb.admit(tb.env, member, b)
 	if result == nil {
 		tb.keep(tb.env, member, own, b, tb.offsets[:])
@@ -171,6 +176,49 @@ func BenchmarkWriters(b *testing.B) {
 			b.ReportMetric(float64(len(encoded(tb.snapshot())))/MaxEntries, "bytes/entry")
 		}
 	})
+}
+
+// Two tries of a first run are alike, and the second is under way until the first is forgotten.
+func TestAFirstRunThatOutlastsItsWriterBeginsNoEntry(t *testing.T) {
+	made := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for name, replaces := range map[string]batch.Stamp{
+		"dated":         batch.NoEntrySince(made.UnixMilli()),
+		"with no date":  batch.NoEntryYet,
+		"after a split": batch.NoEntryYet.Beside(batch.Entry{}.RivalStamp()),
+	} {
+		for _, rules := range []identity.Rules{identity.SixthRules, identity.SeventhRules} {
+			tb := splitTable(rules)
+			tb.env.Time = made.Add(time.Hour).UnixNano()
+			tb.describe(tb.env, identity.Peer{Roles: identity.Producer}, wire.Encode(&wire.WriterRequest{Id: 1, Enrol: true}))
+			if tb.begins(replaces) != (rules == identity.SeventhRules) || tb.begins(replaces) {
+				t.Errorf("%s: an enrolled writer's run must be kept once under the seventh rules, and never before, but these are version %d", name, rules)
+			}
+			if tb.pass(WriterLife + time.Hour); tb.knows(1) || tb.begins(replaces) {
+				t.Errorf("%s: the writer is still known, or its run was kept again", name)
+			}
+		}
+	}
+}
+
+func TestAForgottenWriterBeginsAnEntryOnlyWithARunThatWasMadeLately(t *testing.T) {
+	tb, now := splitTable(identity.SeventhRules), time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	tb.env.Time = now.UnixNano()
+	oldest := now.Add(-Lately).UnixMilli() + 1
+	if tb.begins(batch.NoEntrySince(-1)) || tb.begins(batch.NoEntrySince(oldest-1)) || !tb.begins(batch.NoEntrySince(oldest)) {
+		t.Errorf("the bound is not %v", Lately)
+	}
+}
+
+// splitTable has a topic whose one lane has become two.
+func splitTable(rules identity.Rules) table {
+	whole := identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules, c.Topics[0].Lanes = uint32(rules), 1 }).Cluster
+	split := identitytest.Changed(whole, func(c *wire.Cluster) { c.Topics[0].FirstLanes, c.Topics[0].Lanes = 1, 2 })
+	return table{env: group.Env{Cluster: split}}
+}
+
+// begins reports whether writer 1's first run in lane 1 was kept.
+func (tb *table) begins(replaces batch.Stamp) bool {
+	return tb.offer(0, &batch.Trailer{Writer: 1, Runs: []batch.Run{{Lane: lane.ID{Topic: 1, Number: 1}, Events: 1, Replaces: replaces}}}) == nil
 }
 
 func TestAWriterIsEnrolledOnlyUntilItIsForgotten(t *testing.T) {

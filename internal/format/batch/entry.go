@@ -14,14 +14,28 @@ type Stamp uint64
 // NoEntry is the stamp of an entry that is not there.
 const NoEntry Stamp = 1
 
+// NoEntryYet is NoEntry for a writer that the cluster has never forgotten. It needs the seventh rules.
+const NoEntryYet Stamp = 1 << 62
+
+const dateBits = 48
+
+// NoEntrySince is NoEntryYet for a run that was made at that Unix millisecond. While the run is too new
+// for any try of it to have been forgotten, it also stands for NoEntry of any other writer.
+func NoEntrySince(millis int64) Stamp { return NoEntryYet | Stamp(min(max(millis, 0), 1<<dateBits-1)) }
+
+// Since returns what NoEntrySince was given, which is 0 for NoEntryYet, or false for any other stamp.
+func (s Stamp) Since() (millis int64, ok bool) {
+	return int64(s &^ NoEntryYet), s>>dateBits == NoEntryYet>>dateBits
+}
+
 // StampOf returns the stamp of an entry whose last run is of that epoch, and ends just below next.
 func StampOf(epoch uint16, next uint32) Stamp { return 1<<48 | Stamp(epoch)<<32 | Stamp(next) }
 
 // Epoch returns what StampOf was given.
 func (s Stamp) Epoch() uint16 { return uint16(s >> 32) }
 
-// Beside joins the RivalStamp of a forebear's entry to NoEntry, or to what Beside has returned. From the sixth rules on, a first run
-// that replaces the result for all of lane.Forebears is appended only if the writer has appended nothing to those since.
+// Beside joins the RivalStamp of a forebear's entry to NoEntry, NoEntryYet or what Beside has returned. From the sixth rules on,
+// a first run that replaces the result for all of lane.Forebears is appended only if the writer has appended nothing to those since.
 func (s Stamp) Beside(forebear Stamp) Stamp {
 	const prime = 1099511628211 // FNV's
 	return (s*prime ^ forebear) | 1<<63

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -158,7 +159,7 @@ func TestAPartitionsFirstRunAsksBeforeItBeginsIfItIsARetryOrOldByTheClustersTime
 	l.Land(first, Landing{Err: kerr.RequestTimedOut})
 	retry := seemingNew(0)
 	wantSent(t, l, retry)
-	l.BlockTime = int64(lately)
+	l.BlockTime = int64(state.Lately)
 	old := seemingNew(1)
 	if wantSent(t, l, old); retry.replaces != 0 || old.replaces != 0 {
 		t.Errorf("a retry replaces %x, and an old run %x", retry.replaces, old.replaces)

@@ -62,7 +62,7 @@ func (c *Conn) checkRedealt(ctx context.Context, runs []*Run, topic *wire.Topic)
 		case len(own) > 0:
 			c.sightings[r.Events[0].Lane] = entries
 		default: // or the first try could land just after the probe
-			r.forebears = batch.NoEntry
+			r.forebears = r.noEntry(c.port.Cluster().Rules())
 			for _, number := range lane.Forebears(topic, uint32(r.Partition)) {
 				r.forebears = r.forebears.Beside(entries[number].RivalStamp())
 			}

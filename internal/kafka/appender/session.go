@@ -131,7 +131,11 @@ func (s *Session) send(r *Run) bool {
 	}
 	var numbers *batch.Trailer
 	if r.Numbered() {
-		numbers = &batch.Trailer{Writer: r.writer.id, Epoch: uint16(r.ProducerEpoch), Runs: []batch.Run{r.numbers()}}
+		run := r.numbers()
+		if run.Replaces == batch.NoEntry {
+			run.Replaces = r.noEntry(s.client.Trust.Cluster().Rules())
+		}
+		numbers = &batch.Trailer{Writer: r.writer.id, Epoch: uint16(r.ProducerEpoch), Runs: []batch.Run{run}}
 	}
 	events := r.Events
 	if r.packed != nil {

@@ -2,15 +2,21 @@
 
 **Closed** by [ends from a quorum's answers](../../decisions/ends-without-a-block.md). No question shares an earlier answer now.
 
+| Deleted test | Successor |
+|---|---|
+| `TestEndsThatASaramaProgramAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` and `TestEndsThatAClientWithNoNameAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged`, which were marked | `TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` runs the same steps under both names, and passes |
+
+The rest of this file is from before that change, and the decision names the successors of its other tests.
+
 This is row K6 of the list of known faults. An independent reviewer of the journal (a model) found it. It is the exception that the first fix, below, left.
 
 **The fix.** A consumer's question shares an answer only after four others with no pause, and only if it has not asked the same in that run. `TestEndOfANewlyAssignedLaneCoversWhatWasJustAcknowledged` failed before. A sarama consumer starts up to four blocks later.
 
 **An attempt that failed.** Going by the run of questions alone still gave old ends to a program that asked about one lane again and again.
 
-**Only sarama shares now,** or a client that gives no name, as sarama can be set to. franz-go also asks on its heartbeats' connection, and `TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` failed before for it. Each of its questions takes a block.
+**Then only sarama shared,** or a client that gives no name, as sarama can be set to. franz-go also asks on its heartbeats' connection, and `TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` failed before for it. Each of its questions took a block.
 
-**What is open.** A sarama program that asks about many new lanes in turn looks like its library starting up. `TestEndsThatASaramaProgramAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` is marked, as is `TestEndsThatAClientWithNoNameAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged`.
+**What that left open.** A sarama program that asked about many new lanes in turn looked like its library starting up, and could be given an old end.
 
 **A lead, on paper.** A true end takes a round trip to a quorum, and sarama has one question under way for each broker. If it were shown the gateway as many brokers, its questions would come side by side, and could share blocks. That would also spread its producers over many connections, whose order at a split goes by one. It was not built.
 
@@ -22,7 +28,7 @@ This is row K6 of the list of known faults. An independent reviewer of the journ
 
 **Fix.** Each question about an end is put to the cluster. The exception is a group's consumer that asks, on the connection of its heartbeats, about a lane that it has been assigned and has yet to fetch. Those [share an answer for up to a second](sarama-never-starts.md). For questions about starts, a pause now runs from the answer to the last question.
 
-**Why that exception stays.** sarama asks so about each new lane in turn. At one block for each, 512 lanes took 27 s, which is far beyond the stall age. Such an end covers all that was acknowledged before the run of questions began, which is after the assignment.
+**Why that exception stayed.** sarama asks so about each new lane in turn. At one block for each, 512 lanes took 27 s, which is far beyond the stall age. Such an end covers all that was acknowledged before the run of questions began, which is after the assignment.
 
 **Tests.** `TestEachQuestionAboutAnEndOutsideGroupsIsPutToTheCluster` and `TestTimeInAFetchIsAPauseInAWalk`. On real processes, the first case was then stale in none of 15 tries.
 

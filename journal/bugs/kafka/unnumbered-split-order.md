@@ -1,6 +1,12 @@
 # At a split, producers that are not idempotent reordered a key's records
 
-**Closed.** The gateway no longer moves a record that has no sequence, unless its client set `acks=0`. [The decision](../../decisions/kafka-refusals.md) names the tests that replaced those below.
+**Closed.** The gateway no longer moves a record that has no sequence, unless its client set `acks=0`. [The decision](../../decisions/kafka-refusals.md) says why, and what that costs.
+
+| Deleted test | Successor |
+|---|---|
+| `TestUnnumberedBatchesOnTwoConnectionsKeepTheirOrderAcrossASplit` and `TestUnnumberedBatchesThroughTwoGatewaysKeepTheirOrderAcrossASplit` | `TestAnUnnumberedBatchByTheOldCountIsRefusedOnANewConnectionAndGoesOnByTheNew`. For a while no test had the late batch come on a connection that had had no refusal |
+| `TestUnnumberedBatchesThroughTwoGatewaysAtOnceKeepTheirOrderAcrossASplit`, which was marked | `TestAnUnnumberedBatchFromBeforeASplitNeverLandsBehindALaterOne`, in its case of two gateways |
+| `TestAProducerThatHasYetToLearnOfASplitGoesOnBesideOneOfItsClientIDThatHas`, and the marked `TestAProducerThatHasYetToLearnOfASplitIsNotRefusedForANamesake` | They wanted records moved, which is now refused whoever else has sent. The first successor above has such a producer beside its namesake. Its keys that stay are stored at once, and the others once it goes by the new count |
 
 **Its tests under load.** The tests of sarama and kafka-go store doubles under the race detector on a third of a core. Appends then outlast the clients' timeouts of 10 s, and they retry after `REQUEST_TIMED_OUT`, which can double a record that has no sequence, as in Kafka. With default timeouts, four runs of six had 2 to 177 doubles, and just those four logged that error. With timeouts of ten minutes, all six passed. No run lost an acknowledged record, or had records' first copies out of their key's order.
 
@@ -26,6 +32,6 @@ This is row K7 of the list of known faults. An independent reviewer of the journ
 
 **Across gateways.** Under the sixth rules, a gateway leaves a trace in the cluster before it stores a sender's first batch in a new lane. Any other gateway then refuses that sender's batches for the old count, unless their client has kept one connection to it since before the split. `TestUnnumberedBatchesThroughTwoGatewaysKeepTheirOrderAcrossASplit` failed before.
 
-**Their cost, which is open.** Producers with one address and client id can have sound sends refused until they learn of a split. With no fault, a tester (a model) had two kafka-go writers refused 441 of 4,171 records on two gateways, and 198 of 4,037 on one. On one gateway, their requests are those of one writer with a backlog. The fixes stay, since a refusal is told and a reordering is not. Going by the client's process lost on paper, since a proxy that forks would bring the reordering back. `TestAProducerThatHasYetToLearnOfASplitIsNotRefusedForANamesake` is marked.
+**Their cost.** Producers with one address and client id could have sound sends refused until they learn of a split. With no fault, a tester (a model) had two kafka-go writers refused 441 of 4,171 records on two gateways, and 198 of 4,037 on one. On one gateway, their requests are those of one writer with a backlog. The fixes stayed, since a refusal is told and a reordering is not. Going by the client's process lost on paper, since a proxy that forks would bring the reordering back. `TestAProducerThatHasYetToLearnOfASplitIsNotRefusedForANamesake` was marked.
 
-**What is open.** A connection asks for that trace once, so a client that uses two gateways at the same time can still be reordered. `TestUnnumberedBatchesThroughTwoGatewaysAtOnceKeepTheirOrderAcrossASplit` is marked. With `acks=0` a refusal would be a silent loss.
+**What they left open.** A connection asked for that trace once, so a client that used two gateways at the same time could still be reordered. `TestUnnumberedBatchesThroughTwoGatewaysAtOnceKeepTheirOrderAcrossASplit` was marked. With `acks=0` a refusal would be a silent loss.
