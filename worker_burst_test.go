@@ -8,16 +8,19 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
 // The burst takes four stall ages, so its lane moves, and each owner must hand it over in time.
-func TestNoCallOfDefaultWorkersIsCutOffAfterABurst(t *testing.T) {
-	known.Bug(t)
+func TestNoCallOfDefaultWorkersIsCutOffAfterABurst(t *testing.T) { playBurst(t, 3) }
+
+func TestNoCallOfNewWorkersIsCutOffInABurst(t *testing.T) { playBurst(t, 0) }
+
+// playBurst first gives each lane its usual events.
+func playBurst(t *testing.T, usual int) {
 	madeup.Test(t, func(t *testing.T) {
-		const members, lanes, usual, burst, each = 4, 8, 3, 1000, 20 * time.Millisecond
+		const members, lanes, burst, each = 4, 8, 1000, 20 * time.Millisecond
 		cluster := madeup.Cluster(t, tallytest.Config{Members: members, Lanes: lanes})
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		var running sync.WaitGroup
@@ -41,10 +44,10 @@ func TestNoCallOfDefaultWorkersIsCutOffAfterABurst(t *testing.T) {
 		time.Sleep(time.Second)
 		began := time.Now()
 		appendPayments(t, cluster.Client(0), 1, usual, usual+burst)
-		for handled.Load() < lanes*usual+burst && ctx.Err() == nil {
+		for handled.Load() < int64(lanes*usual+burst) && ctx.Err() == nil {
 			time.Sleep(100 * time.Millisecond)
 		}
-		if t.Logf("the burst took %v", time.Since(began)); cut.Load() > 0 || handled.Load() != lanes*usual+burst {
+		if t.Logf("the burst took %v", time.Since(began)); cut.Load() > 0 || handled.Load() != int64(lanes*usual+burst) {
 			t.Errorf("%d calls were cut off, and %d events were handled", cut.Load(), handled.Load())
 		}
 	})

@@ -1,4 +1,4 @@
-# After a burst or a pause, honest workers are cut off in a full batch
+# After a burst or a pause, honest workers were cut off in a full batch
 
 **How it showed.** Four members each ran a Go worker with the default settings, on real processes. Its handler took 20 ms an event, so its usual calls were short. Each figure is one run.
 
@@ -9,9 +9,9 @@
 
 No event was lost or skipped, and no member was held back. Each call that is cut off has done several seconds of work, which is done again.
 
-**Cause.** A call gets up to 1,024 events, and a worker [shortens its batches](long-batches-never-commit.md) only after it has been cut off itself. One late lane used to have eight stall ages, and now has one. So each owner in turn begins a full batch, and loses the lane before it can commit any.
+**Cause.** A call got up to 1,024 events, and a worker [shortened its batches](long-batches-never-commit.md) only after it had been cut off itself. One late lane used to have eight stall ages, and now has one. So each owner in turn began a full batch, and lost the lane before it could commit any.
 
-**It is open.** The changelog's step now speaks of a full batch. These were weighed by argument.
+**What was weighed at first,** by argument:
 
 | Option | Its cost |
 |---|---|
@@ -27,8 +27,19 @@ No event was lost or skipped, and no member was held back. Each call that is cut
 | At once, and 1 s | 9.2 s | 1,180 events in 23 s | 15.3 s |
 | Always 1 s | 9.2 s | 18.2 s | 18.3 s |
 
-Only a call with fewer events can tell a fixed time from slow events. The last column's design is the one to build on, for each lane, and as one rule with the limit after a cut. One quick call still defeats it.
+Only a call of another size can tell a fixed time from slow events.
 
-**Tests.** `TestNoCallOfDefaultWorkersIsCutOffAfterABurst` and `TestAWorkerThatKnowsItsPaceBeginsNoCallThatOutlastsTheStallAge` are marked.
+**Fix.** Each lane keeps its last call, and the one before that of at least twice or at most half its size (`worker_batch_size.go`). The line through the two gives a fixed time and a time for each event. The next call gets as many events as add an eighth of the stall age, which fits in the fifth that a handover has. Beside a long fixed time they may add twice that time, up to half the stall age. No best call is remembered, so one quick call misleads only the next. While the limit holds calls down, the second and then every eighth has an eighth of the size, which costs nothing where events are slow. A limit grows up to eightfold in a call, and at once to whatever the last call's pace proves safe. A new lane starts from the worker's latest limit, and a new worker from 32 events. A cut starts the same rule again from one event.
+
+| Case | Before | Now |
+|---|---|---|
+| The burst, in made-up time | 54.6 s, and three calls cut off | 20.1 s and none, also for workers that have had no event |
+| Events in nine calls on a backlog, for the three handlers above, by a model | 9,216 | 6,398, 6,866 and 6,434, and full batches from then on |
+
+**A wrong first try.** I let any two calls raise the limit eightfold. With times that vary by half either way, 30 slow events and 60 quick ones then passed for a fixed time, and one call in 1,000 took 7 s. Growth is now at most twice the ratio of the two sizes, and the probe went from a quarter to an eighth. The longest call is 2.3 s.
+
+**Cost.** A handler with a long fixed time takes about three more calls to reach full batches. One that turns slow between one call and the next is still cut off once, and so is a new worker whose first 32 events outlast the stall age.
+
+**Tests.** `TestNoCallOfDefaultWorkersIsCutOffAfterABurst` and `TestAWorkerThatKnowsItsPaceBeginsNoCallThatOutlastsTheStallAge` failed before. `TestAHandlerWithALongFixedTimeSoonGetsFullBatches` has the tester's cases. The two older tests of sizes keep their scenarios, with the new limits: events of 0.1 s settle at 6 a call and not 32, and those of seconds at one and not two.
 
 **Found by** a tester, a model that did not write the code.
