@@ -168,7 +168,7 @@ func TestAStalledLaneWaitsOutNoHandoffDeadline(t *testing.T) {
 	c := newFleet(t, 64, 1, 1, 1, 1, 1, 1, 1)
 	c.of(6)[0].habit = idle
 	c.firstTaking(time.Minute, func() {})
-	if c.run(time.Duration(c.config().StallAge) / graceParts); c.held(6) > 0 {
+	if c.run(time.Duration(c.config().StallAge) / 5); c.held(6) > 0 {
 		t.Errorf("it still has %d lanes", c.held(6))
 	}
 }

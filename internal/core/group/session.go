@@ -143,9 +143,6 @@ func (gs *Groups) followRecovery(env Env) {
 
 // end closes a session and frees its lanes.
 func (g *group) end(env Env, s *session, cause wire.Cause) {
-	if cause == wire.Cause_CAUSE_SILENCE && env.seventhRules() {
-		spareTurns(g, env, s.Id)
-	}
 	for number, l := range g.Lanes {
 		if l.Owner == s.Id {
 			g.vacate(env, number, cause)

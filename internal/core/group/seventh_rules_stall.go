@@ -3,12 +3,10 @@ package group
 import (
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/core/group/assign"
 	"github.com/tallyway/tallylog/internal/core/group/stall"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
-
-// The owner of a stalled lane has one part in graceParts of the stall age to hand it over with its last commit.
-const graceParts = 5
 
 // judgeByOffers gives package stall the lanes' figures, and acts on its verdicts.
 func judgeByOffers(g *group, env Env, f figures) []verdict {
@@ -23,8 +21,9 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 	for member, workers := range c.workers {
 		review.Members = append(review.Members, stall.Member{Workers: workers, HeldBack: g.heldBack(env, uint32(member))})
 	}
-	lanes := make([]stall.Lane, len(g.Lanes))
+	lanes, works := make([]stall.Lane, len(g.Lanes)), make([]bool, len(g.Standings))
 	for number, l := range g.Lanes {
+		works[l.Member] = works[l.Member] || l.Owner != 0 && l.Committed > l.GrantedFrom
 		owner := g.session(l.Owner)
 		lanes[number] = stall.Lane{
 			Limited: owner != nil && owner.Proven > 0,
@@ -39,18 +38,18 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 	for number, found := range review.Judge(lanes) {
 		l := g.Lanes[number]
 		l.Clock = lanes[number].Clock
-		followTurns(g, l, found.Finding)
+		followTurns(g, l, found.Finding, works[l.Member])
 		v := &verdicts[l.Member]
 		switch {
 		case found.Finding < stall.Slipping:
 		case !c.othersPresent(l.Member):
-			takeForColleague(g, env, number, c)
+			takeForColleague(g, env, number, found.Grace, c)
 		default:
 			if !found.Innocent {
 				v.late, v.overdue = true, v.overdue+oneIf(age(env, l) >= stallAge)
 			}
 			if found.Finding == stall.Stalled {
-				takeStalled(g, env, l)
+				takeStalled(g, env, number, found.Grace)
 			}
 			if found.Finding == stall.Stalled && !found.Innocent {
 				v.lost, v.blamed = true, losesAgain(g, env, l.Member) || !found.Few || v.blamed
@@ -60,28 +59,43 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 	return verdicts
 }
 
-// followTurns has a lane that slips go to another member when it next moves, and to each in turn until it is on time.
-func followTurns(g *group, l *wire.GroupLaneState, found stall.Finding) {
+// followTurns has a lane that slips go to each member in turn, until it is on time. A dead worker's lanes slip before its
+// session ends, so a member that works at all keeps its turn until the lane is asked back. The clock runs on meanwhile.
+func followTurns(g *group, l *wire.GroupLaneState, found stall.Finding, memberWorks bool) {
+	asked := l.Moving == wire.Cause_CAUSE_STALL
 	switch {
 	case len(l.Turns) > 0 && (found == stall.OnTime || found == stall.Shared && l.Clock.Taken == 0):
-		l.Turns, l.TurnOver, g.unsettled = nil, l.Moving == wire.Cause_CAUSE_STALL, true // the assignor may have been overruled
+		l.Turns, l.TurnOver, g.unsettled = nil, asked, true // the assignor may have been overruled
 	case found >= stall.Slipping:
-		if l.TurnOver = true; len(l.Turns) == 0 {
+		if l.TurnOver = found == stall.Stalled || !memberWorks; len(l.Turns) == 0 {
 			l.Turns = []uint32{l.Member}
 		}
 	}
 }
 
-// spareTurns is for a worker that has fallen silent, which takes so long that its lanes have slipped. If it had worked,
-// its member may keep those with time left to catch up in. Otherwise they would go past its replacement, and move again.
-func spareTurns(g *group, env Env, worker uint64) {
-	if !slices.ContainsFunc(g.Lanes, func(l *wire.GroupLaneState) bool { return l.Owner == worker && l.Committed > l.GrantedFrom }) {
-		return
-	}
-	stallAge := g.config(env).StallAge
-	for _, l := range g.Lanes {
-		if l.Owner == worker && age(env, l) < stallAge-stallAge/graceParts {
-			l.TurnOver = false
+// preferOtherMembers sends a slipping lane that has lost its worker to another member, if that costs no further move.
+// A colleague would have only what is left of its member's time.
+func preferOtherMembers(g *group, env Env, p *assign.Problem, orphans []int) {
+	var room, counts []int
+	for _, number := range orphans {
+		l, planned := g.open[number], &p.Lanes[number].Worker
+		if len(l.Turns) == 0 || l.Clock == nil || p.Members[*planned] != int(l.Member) {
+			continue
+		}
+		if room == nil {
+			room, counts = p.Room(g.limits(env), g.mayStall(env), g.spread(env)), p.Counts()
+		}
+		heir := g.leastBurdened(env, p, func(worker int) bool {
+			_, limited := p.Quotas[worker]
+			member := p.Members[worker]
+			return counts[worker] < counts[*planned] && room[member] > 0 && !limited && !p.Unheard[worker] &&
+				!slices.Contains(l.Turns, uint32(member)) && !g.heldBack(env, uint32(member))
+		})
+		if heir != assign.Nobody && g.inTurn(env, l, p.Members[heir], p.HeardMembers()) {
+			counts[*planned]--
+			counts[heir]++
+			room[p.Members[heir]]--
+			*planned = heir
 		}
 	}
 }
@@ -105,19 +119,23 @@ func losesAgain(g *group, env Env, member uint32) bool {
 }
 
 // takeStalled starts a handoff whose deadline has all but passed, since the owner has had its time.
-func takeStalled(g *group, env Env, l *wire.GroupLaneState) {
-	config := g.config(env)
+func takeStalled(g *group, env Env, number int, grace int64) {
+	l := g.Lanes[number]
 	g.askToGiveUp(env, l, wire.Cause_CAUSE_STALL)
-	l.MovingSince = min(l.MovingSince, env.Elapsed-max(0, deadline(config, l.Moving)-config.StallAge/graceParts))
+	l.MovingSince = min(l.MovingSince, env.Elapsed-max(0, deadline(g.config(env), l.Moving)-grace))
 	l.Target = 0
 	if !g.firstRoundOfParticipants(env, l) {
 		stall.Take(l.Clock)
+	}
+	if grace == 0 {
+		g.session(l.Owner).Taken++
+		g.vacate(env, number, wire.Cause_CAUSE_DEADLINE)
 	}
 }
 
 // takeForColleague passes a lane on within a group's only member, if another of its workers keeps up.
 // An owner that is late with most of its lanes rests, or evening out the counts would give it others.
-func takeForColleague(g *group, env Env, number int, c census) {
+func takeForColleague(g *group, env Env, number int, grace int64, c census) {
 	l := g.Lanes[number]
 	keepsUp := func(worker uint64) bool { return 2*c.holdings[worker].late <= c.holdings[worker].lanes }
 	place := slices.IndexFunc(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Id == l.Owner })
@@ -132,6 +150,6 @@ func takeForColleague(g *group, env Env, number int, c census) {
 		heir = colleagues[number%len(colleagues)]
 		g.rest(env, &burden{GroupWorkerState: owner, speed: max(owner.Pace.GetSpeed(), Standstill)})
 	}
-	takeStalled(g, env, l)
+	takeStalled(g, env, number, grace)
 	l.Target = heir.Id
 }

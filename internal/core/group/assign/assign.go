@@ -30,6 +30,8 @@ type Problem struct {
 	Unheard map[int]bool
 	// Quotas has the limited workers, each with the count from which it likewise comes after the others.
 	Quotas map[int]int
+	// Even lifts the ceiling of a small group as far as any even plan could need.
+	Even bool
 }
 
 // Lane is one that is to have a worker.

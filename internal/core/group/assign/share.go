@@ -48,7 +48,7 @@ func (p *Problem) caps(limits []int, faulty, spread int) (ceilings, caps []int) 
 	for aside := 0; aside < faulty && len(counted) > 1 && limits[counted[0]] != Unlimited; aside++ {
 		sizes[counted[0]], counted = 0, counted[1:]
 	}
-	needed := p.roomForTheHeard()
+	needed := max(p.roomForTheHeard(), p.roomToBeEven(workers, spread))
 	ceilings = slices.Repeat([]int{max(Ceiling(len(p.Lanes), workers, spread), needed)}, len(limits))
 	raised := max(Ceiling(len(p.Lanes), sizes, spread), needed)
 	for _, member := range counted {
@@ -84,6 +84,15 @@ func (p *Problem) roomForTheHeard() int {
 	return divideUp(lanes, len(heard))
 }
 
+// roomToBeEven is the most that an even plan gives one member, in a group that is to spread its lanes over all its workers.
+func (p *Problem) roomToBeEven(workers []int, spread int) int {
+	lanes, all, most := len(p.Lanes), len(p.Members), slices.Max(workers)
+	if !p.Even || all > min(spread, lanes) {
+		return 0
+	}
+	return most*(lanes/all) + min(most, lanes%all)
+}
+
 // HeardMembers lists the members with a worker that is heard.
 func (p *Problem) HeardMembers() (members []int) {
 	for worker, member := range p.Members {
@@ -101,6 +110,24 @@ func (p *Problem) Workers(members int) []int {
 		workers[member]++
 	}
 	return workers
+}
+
+// Counts has each worker's number of lanes, in a solved problem.
+func (p *Problem) Counts() []int {
+	counts := make([]int, len(p.Members))
+	for _, l := range p.Lanes {
+		counts[l.Worker]++
+	}
+	return counts
+}
+
+// Room is how many more lanes each member may have. Its arguments are those of Share.
+func (p *Problem) Room(limits []int, faulty, spread int) (room []int) {
+	ceilings, caps := p.caps(limits, faulty, spread)
+	for member, held := range p.held(len(caps)) {
+		room = append(room, min(caps[member], ceilings[member])-held)
+	}
+	return room
 }
 
 // held counts each member's lanes.

@@ -25,10 +25,9 @@ func (p *Problem) NewTakers(takers []Taker, limits []int, faulty, spread int) *T
 	for i, t := range takers {
 		shares[i] = share{worker: t.Worker, count: t.Count, load: t.Room}
 	}
-	ts := &Takers{problem: p, tight: newQueue(shares, roomier)}
-	ceilings, caps := p.caps(limits, faulty, spread)
-	for member, held := range p.held(len(caps)) {
-		ts.allowances, ts.fit = append(ts.allowances, min(caps[member], ceilings[member])-held), append(ts.fit, newQueue(nil, emptier))
+	ts := &Takers{problem: p, allowances: p.Room(limits, faulty, spread), tight: newQueue(shares, roomier)}
+	for range limits {
+		ts.fit = append(ts.fit, newQueue(nil, emptier))
 	}
 	return ts
 }

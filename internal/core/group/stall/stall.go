@@ -25,6 +25,8 @@ const (
 	catchUpAges = 4
 	// A lane that gets under one part in slowPace of the usual work is neglected.
 	slowPace = 8
+	// The owner of a stalled lane has one part in graceParts of the stall age to hand it over with its last commit.
+	graceParts = 5
 	// maxTaken bounds the doubling of a limit.
 	maxTaken = 10
 )
@@ -108,6 +110,8 @@ type Verdict struct {
 	Innocent bool
 	// Few says that its member has at most one late lane in 64 of the group's, as after one slow call or one dead worker.
 	Few bool
+	// Grace is how long the owner of a stalled lane has to hand it over.
+	Grace int64
 }
 
 // Judge moves the lanes' clocks, and returns a verdict for each.
@@ -196,7 +200,8 @@ func (s *survey) judge(l *Lane) Verdict {
 	}
 	c.Run = min(max(c.Run, 0), l.Age)
 
-	v := Verdict{Finding: Late, Innocent: s.innocent(l), Few: s.hasFew(l)}
+	v := Verdict{Finding: Late, Innocent: s.innocent(l), Few: s.hasFew(l), Grace: s.StallAge / graceParts}
+	over := c.Run - s.limit(l) - s.Period // so that a worker that commits once a stall age may be a little late
 	switch {
 	case l.Asked:
 	case s.alone(l):
@@ -205,12 +210,19 @@ func (s *survey) judge(l *Lane) Verdict {
 		}
 	case shared:
 		v.Finding = Shared
-	case c.Run >= s.limit(l)+s.Period: // so that a worker that commits once a stall age may be a little late
+	case over >= 0 && !s.inherited(l):
 		v.Finding = Stalled
+	case over >= v.Grace: // a handoff is never called off, so it had the grace to catch up in
+		v.Finding, v.Grace = Stalled, 0
 	case c.Run >= s.StallAge/2:
 		v.Finding = Slipping
 	}
 	return v
+}
+
+// inherited reports whether a lane's worker got it from a colleague, with its clock already running.
+func (s *survey) inherited(l *Lane) bool {
+	return l.WorkerSince > l.MemberSince && s.Now-l.WorkerSince < l.Clock.Run
 }
 
 // hard reports whether a lane has been taken from so many members that one was honest, or from all.
