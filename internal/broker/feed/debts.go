@@ -1,10 +1,13 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -13,18 +16,60 @@ import (
 // connection held the event back, if it has just asked anew, or if its member has this source read other things.
 
 const (
-	// owedSurveys is for how many surveys running a subscription must have waited at one offset.
-	owedSurveys = 4
+	// A feed owes an owner whose lane it has put over owedAfter further behind. It counts no more than twice that.
+	owedAfter = time.Second
+	// An owner has up to commitSurveys to commit what it is sent.
+	commitSurveys = 8
 	// Debts are told at one survey in tellEvery.
 	tellEvery = 2
 	// toldLanes bounds those of several workers that are told together, so that they fit a home's message.
-	toldLanes = 2048
+	toldLanes = 1024
 )
 
-// wait is where a subscription was found waiting for its source, and how often.
+// wait is how far a source has let an owner's lane fall behind, whether it has stopped or only trickles.
 type wait struct {
-	offset  uint64
-	surveys int
+	lost     time.Duration // the time waited, less that over which the events that were sent had been appended
+	reached  int64         // when the last of those was
+	hindered bool          // by the owner, since the last survey
+	surveys  int
+	offsets  [commitSurveys + 1]uint64 // at the latest surveys
+}
+
+// noteSent takes the entries of one run that have just been sent.
+func (w *wait) noteSent(entries []lane.Entry) {
+	if len(entries) > 0 {
+		last := entries[len(entries)-1].Origin.Time
+		w.lost -= min(w.lost, time.Duration(max(0, last-cmp.Or(w.reached, entries[0].Origin.Time))))
+		w.reached = last
+	}
+}
+
+// notePart takes the cost of one. Credit for twice as much again lets each read be larger than the last, until the source is the limit.
+func (s *subscription) notePart(cost uint64) {
+	s.wait.hindered = s.wait.hindered || s.needs > 0 || s.credit-s.spent < 2*cost
+}
+
+// noteCongestion is for what a flush has left unsent.
+func (c *consumer) noteCongestion() {
+	if c.congested() {
+		for _, s := range c.due {
+			s.wait.hindered = true
+		}
+	}
+}
+
+// survey reports whether the source owes the next event, and how many of those before it the owner need not have committed yet.
+// Those are of at most half the subscription's time, so that asking anew is no way to commit nothing.
+func (w *wait) survey(next uint64, waiting bool) (owed bool, recent uint64) {
+	w.surveys++
+	w.offsets[w.surveys%len(w.offsets)] = next
+	hindered := w.hindered
+	if w.hindered = false; hindered || !waiting {
+		w.lost = max(w.lost-statusPeriod, 0)
+		return false, 0
+	}
+	w.lost = min(w.lost+statusPeriod, 2*owedAfter)
+	return w.lost > owedAfter, next - w.offsets[(w.surveys-min(w.surveys/2, commitSurveys))%len(w.offsets)]
 }
 
 // surveyDebts tells nothing while no owner waits.
@@ -67,18 +112,12 @@ func (c *consumer) surveyWaits() (debt *wire.Debt) {
 		if s == nil {
 			continue
 		}
-		if !receptive || !s.awaitsSource() {
-			s.wait = wait{}
-			continue
-		}
-		if s.wait.offset != s.next {
-			s.wait = wait{offset: s.next}
-		}
-		if s.wait.surveys++; s.wait.surveys > owedSurveys {
+		if owed, recent := s.wait.survey(s.next, receptive && s.awaitsSource()); owed {
 			if debt == nil {
 				debt = &wire.Debt{Worker: c.hello.Worker}
 			}
 			debt.Lanes, debt.Offsets = append(debt.Lanes, grant.Lane), append(debt.Offsets, s.next)
+			debt.Recent = append(debt.Recent, recent)
 		}
 	}
 	return debt

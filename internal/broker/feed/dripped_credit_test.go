@@ -30,3 +30,44 @@ func TestAnOwnerCannotMakeADebtByDrippingCredit(t *testing.T) {
 		t.Errorf("the feed sent %d events, and told of debts %d times", sent, debts)
 	}
 }
+
+// Lane 0 got an event every 50 ms, and each read brings one.
+func TestAFeedOwesALaneThatItSendsMoreSlowlyThanItGrew(t *testing.T) {
+	for name, test := range map[string]struct {
+		readTime time.Duration
+		oneFrame bool // the owner takes one frame every 100 ms
+		owes     bool
+	}{
+		"it trickles":                      {readTime: 100 * ms, owes: true},
+		"it gains a little":                {readTime: 40 * ms},
+		"its owner takes frames by choice": {readTime: 40 * ms, oneFrame: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var told []*wire.Debt
+			r := newRig(t, Config{Owes: func(debts *wire.Debts) { told = append(told, debts.Workers...) }})
+			for range 200 {
+				r.append(10, 0)
+				r.log.Advance(50 * ms)
+				r.RunFor(50 * ms)
+			}
+			r.feed.emptyCache()
+			r.readTime = test.readTime
+			p := r.worker()
+			p.subscribe(plenty, 0)
+			for range 60 {
+				if test.oneFrame {
+					p.send(&wire.FeedUp{MostWeight: new(r.feed.consumers[0].weight + 1)})
+				}
+				r.RunFor(100 * ms)
+			}
+			if len(told) > 0 != test.owes {
+				t.Fatalf("the feed owes %v", told)
+			}
+			for _, debt := range told {
+				if recent := debt.Recent[0]; recent == 0 || recent > 21 || recent > debt.Offsets[0]/2+2 {
+					t.Errorf("the feed owes %v", debt)
+				}
+			}
+		})
+	}
+}

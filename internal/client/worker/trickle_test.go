@@ -15,7 +15,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // noSweep is the network of a voter whose sweep brings its stores nothing, so that they read old events a portion at a time.
@@ -82,7 +81,6 @@ func TestAWorkerKeepsALaneWhoseSourcesAreQuickOrVerySlow(t *testing.T) {
 }
 
 func TestAWorkerKeepsALaneWhoseSourcesTrickle(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	for _, trip := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, 900 * time.Millisecond} {
 		t.Run(trip.String(), func(t *testing.T) { wantLanesKeptThoughReadsTake(t, trip) })

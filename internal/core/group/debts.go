@@ -16,7 +16,7 @@ import (
 const MaxDebts = 2 * identity.MaxLanes
 
 // maxDebtFields allows for a worker with each lane.
-const maxDebtFields = 6 * MaxDebts
+const maxDebtFields = 8 * MaxDebts
 
 // noteDebts takes one broker's statement, which counts until a steady time. It passes over what is malformed or outdated.
 func (gs *Groups) noteDebts(env Env, seat wire.Seat, until int64, encoded []byte) {
@@ -34,7 +34,7 @@ func (gs *Groups) noteDebts(env Env, seat wire.Seat, until int64, encoded []byte
 		if room -= len(debt.Lanes); s == nil || room < 0 || len(debt.Lanes) != len(debt.Offsets) {
 			continue
 		}
-		g := s.group
+		g, recent := s.group, lengthened(debt.Recent, len(debt.Lanes))
 		for i, number := range debt.Lanes {
 			if int(number) >= len(g.Lanes) || g.Lanes[number].Owner != s.Id {
 				continue
@@ -43,8 +43,8 @@ func (gs *Groups) noteDebts(env Env, seat wire.Seat, until int64, encoded []byte
 				owed[g] = map[uint32]bool{}
 			}
 			owed[g][s.Peer.Member] = true
-			// An owner that has yet to commit what it was sent is not waiting for this source.
-			if l := g.Lanes[number]; debt.Offsets[i] == l.Committed {
+			// An owner that has yet to commit what it was sent a while ago is not waiting for this source.
+			if l := g.Lanes[number]; l.Committed <= debt.Offsets[i] && debt.Offsets[i]-l.Committed <= recent[i] {
 				state(&l.OwedUntil)
 			}
 		}

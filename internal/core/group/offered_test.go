@@ -86,6 +86,29 @@ func TestALaneStaysOnlyIfAnHonestBrokerWithholdsItsNextEvent(t *testing.T) {
 	}
 }
 
+// Sources send member 6 an event a block in each lane, of which the last 20 are recent.
+func TestALaneThatTricklesStaysOnlyIfItsOwnerCommitsWhatItWasSent(t *testing.T) {
+	t.Parallel()
+	for trails, stays := range map[int64]bool{0: true, 15: true, 30: false, -5: false} {
+		c := newFleet(t, 64, 1, 1, 1, 1, 1, 1, 1)
+		owner, from, began := c.of(6)[0], int64(c.ends[0]), c.env.Height
+		sent := func() int64 { return from + int64(c.env.Height-began) }
+		owner.habit = func(_ uint32, committed, end uint64) (uint64, bool) {
+			return min(end, max(committed, uint64(sent()-trails))), true
+		}
+		after := c.firstTaking(time.Minute, func() {
+			debt := &wire.Debt{Worker: owner.id}
+			for _, grant := range c.grants(owner.client) {
+				debt.Lanes, debt.Offsets, debt.Recent = append(debt.Lanes, grant.Lane), append(debt.Offsets, uint64(sent())), append(debt.Recent, 20)
+			}
+			c.state([]wire.MemberID{0, 1, 2}, wire.Encode(&wire.Debts{Workers: []*wire.Debt{debt}}))
+		})
+		if stays != (after == time.Minute) || !stays && after > 10*time.Second {
+			t.Errorf("with commits %d behind the sources, a lane was taken after %v", trails, after)
+		}
+	}
+}
+
 func TestALaneIsTakenSoonAfterItsEventsAreOfferedAgain(t *testing.T) {
 	c := newFleet(t, 64, 1, 1, 1, 1, 1, 1, 1)
 	c.of(6)[0].habit = idle
