@@ -127,3 +127,21 @@ func (h harm) follow(before []tallylog.GroupLane, info *tallylog.GroupInfo) (lat
 	}
 	return late
 }
+
+// lateLanes counts the lanes whose commits are late. One that no rogue has harmed is allowed the longer wait of a large group.
+func (h harm) lateLanes(info *tallylog.GroupInfo) (late int) {
+	for i, l := range info.Lanes {
+		if l.Lag >= lateAfter+extraCommitWait(len(info.Workers)) || h[i] && l.Lag >= lateAfter {
+			late++
+		}
+	}
+	return late
+}
+
+// extraCommitWait is how much longer than in a small group a worker may wait to commit. It is not taken
+// from the product, so that slower commits there would fail the check.
+func extraCommitWait(workers int) time.Duration {
+	const usual, longest, perWorker = 500 * time.Millisecond, 1250 * time.Millisecond, 2500 * time.Microsecond
+	interval := min(max(time.Duration(workers)*perWorker, usual), longest)
+	return (interval - usual) * 5 / 4 // with its jitter
+}

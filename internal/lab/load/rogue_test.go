@@ -64,3 +64,15 @@ func TestAFewLateLanesOfOthersHideNoneOfARoguesHarm(t *testing.T) {
 		t.Errorf("%d lanes are harmed", got)
 	}
 }
+
+func TestOnlyHonestLanesOfALargeGroupHaveLongerToCommit(t *testing.T) {
+	for workers, want := range map[int]int{200: 3, 880: 2} {
+		info := &tallylog.GroupInfo{Workers: make([]tallylog.GroupWorker, workers)}
+		info.Workers[0] = tallylog.GroupWorker{ID: 2, Name: roguePrefix + "1.1"}
+		info.Lanes = []tallylog.GroupLane{{Owner: 1, Lag: time.Second / 2}, {Owner: 1, Lag: time.Second}, {Owner: 1, Lag: 2 * time.Second}, {Owner: 2, Lag: time.Second}}
+		h := harm{}
+		if h.follow(nil, info); h.lateLanes(info) != want {
+			t.Errorf("among %d workers, %d lanes are late", workers, h.lateLanes(info))
+		}
+	}
+}

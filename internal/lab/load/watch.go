@@ -67,7 +67,9 @@ func (p *process) watchGroup(ctx context.Context, client *tallylog.Client, group
 			continue // there is no quorum now
 		}
 		now := p.Clock.Now()
-		end, lag := p.noteLanes(now, group, last, info.Lanes, harmed.follow(last, info))
+		counts := record.Lag{At: now, Group: group, HarmedLanes: harmed.follow(last, info)}
+		counts.LateLanes = harmed.lateLanes(info)
+		end, lag := p.noteLanes(counts, last, info.Lanes)
 		last = info.Lanes
 		p.notePassedOver(now, group, info)
 		if now-shownAt >= progressEvery {
@@ -85,21 +87,18 @@ func (p *process) watchGroup(ctx context.Context, client *tallylog.Client, group
 
 // noteLanes keeps only the reads that could show a broken promise: those on either
 // side of a new epoch or a step back. It returns the sum of the lanes' ends, and of their lags.
-func (p *process) noteLanes(now time.Duration, group string, before, lanes []tallylog.GroupLane, harmed int) (end, lag uint64) {
+func (p *process) noteLanes(counts record.Lag, before, lanes []tallylog.GroupLane) (end, lag uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	late := 0
 	for i, l := range lanes {
-		if l.Lag >= lateAfter {
-			late++
-		}
 		end, lag = end+l.End, lag+l.End-min(l.Committed, l.End)
 		if i < len(before) && before[i].End > 0 && (l.Epoch != before[i].Epoch || l.Committed < before[i].Committed) {
-			p.noteCommit(group, before[i])
-			p.noteCommit(group, l)
+			p.noteCommit(counts.Group, before[i])
+			p.noteCommit(counts.Group, l)
 		}
 	}
-	p.record.Lags = append(p.record.Lags, record.Lag{At: now, Group: group, Events: lag, LateLanes: late, HarmedLanes: harmed})
+	counts.Events = lag
+	p.record.Lags = append(p.record.Lags, counts)
 	return end, lag
 }
 

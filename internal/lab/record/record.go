@@ -75,7 +75,12 @@ type Deliveries struct {
 	Stall time.Duration
 	// RogueGrants counts, for each lane, the times that a rogue was granted it.
 	RogueGrants []uint64
+	// UndeliveredByTick counts honest owners' lanes with an event that had been appended for a second, and was in no call yet.
+	UndeliveredByTick []int
 }
+
+// Tick is the step of UndeliveredByTick.
+const Tick = 100 * time.Millisecond
 
 // LaneSecond names the events of one lane that were due in one second.
 type LaneSecond struct{ Lane, Second int }
@@ -106,9 +111,9 @@ type Lag struct {
 	At     time.Duration
 	Group  string
 	Events uint64
-	// LateLanes counts the lanes with an event that had waited a second or more, and
-	// HarmedLanes those of them that a rogue has held since they were last on time. While
-	// most other lanes are late too, those count only if they are a second later still.
+	// LateLanes counts the lanes with an event that had been uncommitted for a second, or for as much longer as a large
+	// group has its honest workers wait to commit. HarmedLanes counts those of them that a rogue has held since they
+	// were last on time. While most other lanes are late too, those count only if they are a second later still.
 	LateLanes, HarmedLanes int
 }
 

@@ -141,6 +141,18 @@ func TestLanesThatAreLateOver15sAfterRoguesStartFailTheRun(t *testing.T) {
 	}
 }
 
+func TestRoguesAreNotContainedWhileOtherLanesReachTheirHandlersLate(t *testing.T) {
+	for undelivered, passes := range map[int]bool{15: true, 16: false} {
+		r := judgedAfter(t, 100, func(l *record.Load) {
+			l.Groups["g"].RogueGrants, l.Groups["g"].UndeliveredByTick = []uint64{1}, append(make([]int, 160), undelivered)
+			l.Lags = []record.Lag{{At: 16 * time.Second, Group: "g", LateLanes: 10, HarmedLanes: 10}}
+		}, "duration=40s", `groups.0.rogues=[{member=1, workers=1, habit="idle"}]`)
+		if contained := !strings.Contains(strings.Join(r.Problems, " "), "not contained"); contained != passes {
+			t.Errorf("with %d undelivered, the problems are %q", undelivered, r.Problems)
+		}
+	}
+}
+
 func TestOnlyAnHonestBrokerThatComesOrGoesExcusesLateLanes(t *testing.T) {
 	for broker, passes := range map[int]bool{0: true, 1: false} {
 		r := judgedAfter(t, 100, func(l *record.Load) {

@@ -41,7 +41,7 @@ func (r *Rogues) String() string {
 // judgeLag takes one look at the lanes, so long after the first rogue's start.
 func (b *builder) judgeLag(r *Rogues, lag record.Lag, after Millis, disturbed bool) {
 	onTime := func(late int) float64 { return 1 - float64(late)/float64(b.scenario.Cluster.Lanes) }
-	judged := onTime(lag.LateLanes)
+	judged := onTime(max(lag.LateLanes, lag.HarmedLanes+b.undelivered(lag)))
 	if judged < containedShare {
 		r.AllOnTime = max(r.AllOnTime, after)
 	}
@@ -52,6 +52,16 @@ func (b *builder) judgeLag(r *Rogues, lag record.Lag, after Millis, disturbed bo
 	if judged < containedShare {
 		r.Contained = max(r.Contained, after)
 	}
+}
+
+// undelivered counts honest owners' lanes whose handlers were a second late at one look. A large group's commits would hide those.
+func (b *builder) undelivered(lag record.Lag) (lanes int) {
+	for _, l := range b.run.Loads {
+		if d, tick := l.Groups[lag.Group], int(lag.At/record.Tick); d != nil && tick < len(d.UndeliveredByTick) {
+			lanes += d.UndeliveredByTick[tick]
+		}
+	}
+	return lanes
 }
 
 // rogues returns nil for a group that has none.
