@@ -35,7 +35,7 @@ func TestAnOwnerCannotMakeADebtByDrippingCredit(t *testing.T) {
 func TestAFeedOwesALaneThatItSendsMoreSlowlyThanItGrew(t *testing.T) {
 	for name, test := range map[string]struct {
 		readTime time.Duration
-		oneFrame bool // the owner takes one frame every 100 ms
+		oneFrame bool // the owner takes one frame every 125 ms, and so is being read for at each survey
 		owes     bool
 	}{
 		"it trickles":                      {readTime: 100 * ms, owes: true},
@@ -54,11 +54,12 @@ func TestAFeedOwesALaneThatItSendsMoreSlowlyThanItGrew(t *testing.T) {
 			r.readTime = test.readTime
 			p := r.worker()
 			p.subscribe(plenty, 0)
-			for range 60 {
+			r.RunFor(105 * ms)
+			for range 48 {
 				if test.oneFrame {
 					p.send(&wire.FeedUp{MostWeight: new(r.feed.consumers[0].weight + 1)})
 				}
-				r.RunFor(100 * ms)
+				r.RunFor(125 * ms)
 			}
 			if len(told) > 0 != test.owes {
 				t.Fatalf("the feed owes %v", told)
