@@ -54,12 +54,15 @@ func TestAFeedOwesALaneThatItSendsMoreSlowlyThanItGrew(t *testing.T) {
 			r.readTime = test.readTime
 			p := r.worker()
 			p.subscribe(plenty, 0)
-			r.RunFor(105 * ms)
+			for was := r.feed.surveys; r.feed.surveys == was; {
+				r.RunFor(ms)
+			}
+			r.RunFor(100 * ms)
 			for range 48 {
 				if test.oneFrame {
 					p.send(&wire.FeedUp{MostWeight: new(r.feed.consumers[0].weight + 1)})
 				}
-				r.RunFor(125 * ms)
+				r.RunFor(120 * ms) // and the send takes five
 			}
 			if len(told) > 0 != test.owes {
 				t.Fatalf("the feed owes %v", told)
