@@ -30,12 +30,13 @@ func (r *Run) isOldAt(blockTime int64) bool {
 // the cluster judge it again when it comes, which may be a day after the gateway did.
 func (r *Run) noEntry(rules identity.Rules) batch.Stamp {
 	switch {
-	case rules < identity.SeventhRules || !isRandom(r.ProducerID):
-		return batch.NoEntry
+	case rules < identity.SeventhRules:
 	case r.needsEntry:
 		return batch.NoEntryYet
+	case r.seemsNew:
+		return batch.NoEntrySince(records.Millis(&r.Events[0]))
 	}
-	return batch.NoEntrySince(records.Millis(&r.Events[0]))
+	return batch.NoEntry
 }
 
 // mayBeginUnasked reports whether a run is too new to need the round trip that would show if its writer is forgotten.

@@ -25,6 +25,8 @@
 
 **The fix.** Under the seventh rules, a run that begins a partition says on what condition. `NoEntryYet` holds only while its writer is enrolled. `NoEntrySince` also holds until seven and a half minutes after the date of its first record. Execution checks that in the block that would append the run, with the function that the gateway uses. A run that is turned back is then refused as any forgotten producer's is. The gateway keeps its own checks, since a cluster under the sixth rules has no others. Brokers could already read the date's low bits in the run's note, even in a private topic.
 
+**A slip in the first attempt.** It chose the dated stamp by the producer's id, while the refusal went by what the gateway had noted of the run. The two agree in a gateway. The gateways' simulation notes nothing and dates its records in 1970, so its runs were turned back for ever. Both now go by the same notes. That simulation enrols and forgets no writer, so it does not play the new stamps.
+
 **Tests.** `TestAPartitionsFirstBatchIsNotStoredAgainByARetryThatWasADayUnderWay` was marked. `TestAFirstRunThatOutlastsItsWriterBeginsNoEntry` has the cluster really forget a writer between two tries, for each kind of stamp. `TestAForgottenWriterBeginsAnEntryOnlyWithARunThatWasMadeLately` shows the bound. No test holds up a gateway between its two tries of one run.
 
 **The Go producer has no such fault,** by reading. Its batches name a session and a sequence, which execution checks. A session's id is never used again, and a batch for one that is forgotten ends the producer with an unknown outcome.
