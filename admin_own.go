@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -62,5 +63,19 @@ func (a Admin) ApplyOwn(ctx context.Context, change Change) error {
 		return err
 	}
 	_, err := conn.Submit(ctx, &wire.Request{Op: &wire.Request_Revoke{Revoke: &wire.Revoke{OwnGroup: wire.Encode(op)}}})
+	return err
+}
+
+// RetireRelay says that a standalone relay of this admin's member is no longer meant to run, so that it is not
+// missed. It needs no vote. A relay that is stopped in good order says so itself.
+func (a Admin) RetireRelay(ctx context.Context, address string) error {
+	conn := a.client.conn
+	if _, err := conn.Describe(ctx); err != nil {
+		return client.Unasked(err)
+	}
+	if rules := conn.Cluster().Rules(); rules < identity.SeventhRules {
+		return invalid(fmt.Errorf("version %d of the rules forgets a relay by itself, %v after it falls silent", rules, control.StreamIdle))
+	}
+	_, err := conn.Submit(ctx, &wire.Request{Op: &wire.Request_RetireRelay{RetireRelay: []byte(address)}})
 	return err
 }

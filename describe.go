@@ -25,6 +25,8 @@ type ClusterInfo struct {
 	Topics  []TopicConfig `json:"topics"`
 	Groups  []GroupConfig `json:"groups"`
 	Relays  []RelayInfo   `json:"relays"`
+	// SilentRelays are standalone ones that lost their streams without being stopped, until they are back or [Admin.RetireRelay] is called.
+	SilentRelays []RelayInfo `json:"silent_relays,omitempty"`
 }
 
 // MemberInfo is one member. Its ID is its broker's too.
@@ -43,7 +45,7 @@ type MemberInfo struct {
 	FormerCA config.Base64 `json:"former_ca,omitempty"`
 }
 
-// RelayInfo is a relay with an open stream.
+// RelayInfo is a relay with its latest stream.
 type RelayInfo struct {
 	Stream   uint64 `json:"stream"`
 	Member   string `json:"member"`
@@ -91,6 +93,9 @@ func (c *Client) DescribeCluster(ctx context.Context) (*ClusterInfo, error) {
 	}
 	for _, s := range answer.GetStreams() {
 		info.Relays = append(info.Relays, RelayInfo{s.Id, current.Members[s.Member].Name, s.Address, s.Embedded, s.Next})
+	}
+	for _, s := range answer.GetSilentRelays() {
+		info.SilentRelays = append(info.SilentRelays, RelayInfo{s.Id, current.Members[s.Member].Name, s.Address, s.Embedded, s.Next})
 	}
 	return info, nil
 }

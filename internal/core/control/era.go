@@ -97,11 +97,13 @@ func (s *State) openEra(b *Block) *Decided {
 	s.advanceBeacon(b)
 	s.height, s.term, s.last = b.Height, 0, b.Hash
 	s.recoveries, s.lastBlocks, s.changes, s.proposals, s.locked = nil, nil, nil, nil, nil
+	open := s.streams
 	s.streams = Streams{last: max(s.streams.last, wire.StreamID(s.idFloor))}
 	if next.Version() > s.cluster.Version() {
 		s.change(next, &wire.ProposalInfo{}, "made by a recovery, which keeps the newest keys and addresses, under rules that have eras")
 	}
 	s.cluster = next
+	noteSilentRelays(s, open)
 	for broker := range s.cluster.Seats() {
 		s.voidReports(broker)
 	}

@@ -51,6 +51,10 @@ func rolesFor(rules identity.Rules, request *wire.Request) identity.Roles {
 		return identity.Producer
 	case *wire.Request_Propose, *wire.Request_Approve, *wire.Request_Withdraw, *wire.Request_Revoke:
 		return identity.Admin
+	case *wire.Request_RetireRelay:
+		if rules >= identity.SeventhRules {
+			return identity.Relay | identity.Admin
+		}
 	case *wire.Request_Claim:
 		if rules >= identity.FifthRules {
 			return identity.Archivers

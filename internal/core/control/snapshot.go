@@ -19,6 +19,7 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 		MembersChanges: s.MembersChanges(), ChangesPaidAt: make([]int64, s.cluster.Members()), History: slices.Clip(s.history),
 		RevocationRooms: s.rooms, Disks: s.disks.snapshot(), LastBlocks: s.lastBlocks, Parent: s.Instance().Parent.OrNil(),
 		Opening: s.cluster.Era().Opening, IdFloor: s.idFloor, ReadyUntil: slices.Clone(s.ready), Dictionaries: s.dictionaries, Proven: s.proven,
+		SilentRelays: s.silent,
 	}
 	for member, paidAt := range s.paidAt.All() {
 		snapshot.ChangesPaidAt[member] = *paidAt
@@ -70,7 +71,7 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 		}
 		s.disks[disk.GetBroker()] = disk
 	}
-	s.streams.last = wire.StreamID(snapshot.GetLastStream())
+	s.streams.last, s.silent = wire.StreamID(snapshot.GetLastStream()), snapshot.GetSilentRelays()
 	for _, stream := range snapshot.GetStreams() {
 		holder := identity.PeerFromWire(stream.GetHolder())
 		key, ok := identity.ToPublicKey(stream.GetKey())

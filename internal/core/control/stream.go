@@ -128,6 +128,7 @@ func (s *State) openStream(peer identity.Peer, op *wire.OpenStream) (*wire.Strea
 		Address: op.GetAddress(), Embedded: op.GetEmbedded(), holder: peer, active: s.elapsed,
 	}
 	s.streams = Streams{append(slices.Clip(rest.open), stream), stream.ID}
+	s.silent = s.silent.without(relayAt(peer.Member, stream.Address))
 	return stream.Info(), nil
 }
 

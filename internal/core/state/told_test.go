@@ -13,11 +13,11 @@ import (
 )
 
 // recoverLog runs the first block of a recovery.
-func recoverLog(l *statetest.Log) *state.Outcome {
+func recoverLog(l *statetest.Log) {
 	l.Advance(time.Minute)
 	block := l.Opening(agree.TermAt(time.Unix(0, l.Now)))
 	l.State.Apply(block)
-	return l.Machine.Execute(block, nil)
+	l.Machine.Execute(block, nil)
 }
 
 // The session has forgotten two results and keeps two, of which its producer has had one.

@@ -80,6 +80,7 @@ var sixthRulesFields = map[protoreflect.FullName]bool{
 var seventhRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.RenewProducer.awaited_topics":  true,
 	"tallylog.Settings.retention_resumed_in": true,
+	"tallylog.Request.retire_relay":          true,
 	"tallylog.Silence.debts":                 true,
 }
 

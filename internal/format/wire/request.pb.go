@@ -238,6 +238,7 @@ type Request struct {
 	//	*Request_Revoke
 	//	*Request_Claim
 	//	*Request_Writer
+	//	*Request_RetireRelay
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -445,6 +446,15 @@ func (x *Request) GetWriter() []byte {
 	return nil
 }
 
+func (x *Request) GetRetireRelay() []byte {
+	if x != nil {
+		if x, ok := x.Op.(*Request_RetireRelay); ok {
+			return x.RetireRelay
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -513,6 +523,10 @@ type Request_Writer struct {
 	Writer []byte `protobuf:"bytes,40,opt,name=writer,proto3,oneof"` // from the sixth rules: an encoded WriterRequest
 }
 
+type Request_RetireRelay struct {
+	RetireRelay []byte `protobuf:"bytes,45,opt,name=retire_relay,json=retireRelay,proto3,oneof"` // from the seventh rules: the address of a relay of the author's member that is no longer meant to run
+}
+
 func (*Request_OpenStream) isRequest_Op() {}
 
 func (*Request_Rejoin) isRequest_Op() {}
@@ -544,6 +558,8 @@ func (*Request_Revoke) isRequest_Op() {}
 func (*Request_Claim) isRequest_Op() {}
 
 func (*Request_Writer) isRequest_Op() {}
+
+func (*Request_RetireRelay) isRequest_Op() {}
 
 // OpenStream also closes the member's stream at the same address.
 type OpenStream struct {
@@ -2085,7 +2101,8 @@ type ClusterInfo struct {
 	Recoveries     []*Recovery            `protobuf:"bytes,20,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                              // the last few, from the fourth rules on
 	Height         uint64                 `protobuf:"varint,21,opt,name=height,proto3" json:"height,omitempty"`                                     // of the block that answered, from the fourth rules on
 	// A term that dates the end of the second rules if they may have left a recovery unlisted, from the fourth rules on.
-	Unlisted      uint64 `protobuf:"varint,22,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	Unlisted      uint64        `protobuf:"varint,22,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	SilentRelays  []*StreamInfo `protobuf:"bytes,25,rep,name=silent_relays,json=silentRelays,proto3" json:"silent_relays,omitempty"` // from the seventh rules: the last stream of each that has none, and was not retired
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2188,6 +2205,13 @@ func (x *ClusterInfo) GetUnlisted() uint64 {
 		return x.Unlisted
 	}
 	return 0
+}
+
+func (x *ClusterInfo) GetSilentRelays() []*StreamInfo {
+	if x != nil {
+		return x.SilentRelays
+	}
+	return nil
 }
 
 // AppliedChange is a proposal that took force.
@@ -2742,7 +2766,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x93\a\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xb8\a\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x1a\n" +
@@ -2764,7 +2788,8 @@ const file_request_proto_rawDesc = "" +
 	"\bwithdraw\x18\x0f \x01(\v2\x12.tallylog.WithdrawH\x00R\bwithdraw\x12*\n" +
 	"\x06revoke\x18\x10 \x01(\v2\x10.tallylog.RevokeH\x00R\x06revoke\x12\x16\n" +
 	"\x05claim\x18\x11 \x01(\fH\x00R\x05claim\x12\x18\n" +
-	"\x06writer\x18( \x01(\fH\x00R\x06writerB\x04\n" +
+	"\x06writer\x18( \x01(\fH\x00R\x06writer\x12#\n" +
+	"\fretire_relay\x18- \x01(\fH\x00R\vretireRelayB\x04\n" +
 	"\x02op\"T\n" +
 	"\n" +
 	"OpenStream\x12\x18\n" +
@@ -2893,7 +2918,7 @@ const file_request_proto_rawDesc = "" +
 	"\x0eOpenedProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x12\n" +
-	"\x04turn\x18\x03 \x01(\rR\x04turn\"\xcb\x03\n" +
+	"\x04turn\x18\x03 \x01(\rR\x04turn\"\x86\x04\n" +
 	"\vClusterInfo\x12+\n" +
 	"\acluster\x18\x01 \x01(\v2\x11.tallylog.ClusterR\acluster\x12.\n" +
 	"\astreams\x18\x02 \x03(\v2\x14.tallylog.StreamInfoR\astreams\x124\n" +
@@ -2909,7 +2934,8 @@ const file_request_proto_rawDesc = "" +
 	"recoveries\x18\x14 \x03(\v2\x12.tallylog.RecoveryR\n" +
 	"recoveries\x12\x16\n" +
 	"\x06height\x18\x15 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bunlisted\x18\x16 \x01(\x04R\bunlisted\"\xef\x01\n" +
+	"\bunlisted\x18\x16 \x01(\x04R\bunlisted\x129\n" +
+	"\rsilent_relays\x18\x19 \x03(\v2\x14.tallylog.StreamInfoR\fsilentRelays\"\xef\x01\n" +
 	"\rAppliedChange\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x122\n" +
@@ -3056,21 +3082,22 @@ var file_request_proto_depIdxs = []int32{
 	27, // 33: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
 	20, // 34: tallylog.ClusterInfo.readership:type_name -> tallylog.Readership
 	37, // 35: tallylog.ClusterInfo.recoveries:type_name -> tallylog.Recovery
-	28, // 36: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
-	34, // 37: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
-	34, // 38: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
-	34, // 39: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
-	30, // 40: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
-	38, // 41: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
-	39, // 42: tallylog.TopicInfo.splits:type_name -> tallylog.Split
-	1,  // 43: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	23, // 44: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	36, // 45: tallylog.BatchResult.commit:type_name -> tallylog.GroupResult
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	24, // 36: tallylog.ClusterInfo.silent_relays:type_name -> tallylog.StreamInfo
+	28, // 37: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
+	34, // 38: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
+	34, // 39: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
+	34, // 40: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
+	30, // 41: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
+	38, // 42: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
+	39, // 43: tallylog.TopicInfo.splits:type_name -> tallylog.Split
+	1,  // 44: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	23, // 45: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	36, // 46: tallylog.BatchResult.commit:type_name -> tallylog.GroupResult
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -3099,6 +3126,7 @@ func file_request_proto_init() {
 		(*Request_Revoke)(nil),
 		(*Request_Claim)(nil),
 		(*Request_Writer)(nil),
+		(*Request_RetireRelay)(nil),
 	}
 	file_request_proto_msgTypes[6].OneofWrappers = []any{}
 	file_request_proto_msgTypes[7].OneofWrappers = []any{}

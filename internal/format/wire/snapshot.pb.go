@@ -246,6 +246,7 @@ type ControlSnapshot struct {
 	ReadyUntil      []int64                `protobuf:"varint,90,rep,packed,name=ready_until,json=readyUntil,proto3" json:"ready_until,omitempty"`               // by seat, in elapsed time, while the roster is changing
 	RequestsPaidAt  []int64                `protobuf:"varint,91,rep,packed,name=requests_paid_at,json=requestsPaidAt,proto3" json:"requests_paid_at,omitempty"` // two for each member, for a participant's light and heavy ones, up to the last that is set
 	Proven          uint64                 `protobuf:"varint,92,opt,name=proven,proto3" json:"proven,omitempty"`                                                // from the sixth rules, the highest checkpoint that a block's reports have proved
+	SilentRelays    []*StreamInfo          `protobuf:"bytes,95,rep,name=silent_relays,json=silentRelays,proto3" json:"silent_relays,omitempty"`                 // as in ClusterInfo, oldest first
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -474,6 +475,13 @@ func (x *ControlSnapshot) GetProven() uint64 {
 		return x.Proven
 	}
 	return 0
+}
+
+func (x *ControlSnapshot) GetSilentRelays() []*StreamInfo {
+	if x != nil {
+		return x.SilentRelays
+	}
+	return nil
 }
 
 // DiskReport is what a broker's latest report in any block says of its disk.
@@ -1848,7 +1856,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\rR\x06topics\x12\x14\n" +
 	"\x05lanes\x18\x05 \x03(\rR\x05lanes\x12\x18\n" +
 	"\aentries\x18\x06 \x03(\fR\aentries\x12\x1a\n" +
-	"\benrolled\x18\a \x01(\bR\benrolled\"\xd2\b\n" +
+	"\benrolled\x18\a \x01(\bR\benrolled\"\x8d\t\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1883,7 +1891,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\vready_until\x18Z \x03(\x03R\n" +
 	"readyUntil\x12(\n" +
 	"\x10requests_paid_at\x18[ \x03(\x03R\x0erequestsPaidAt\x12\x16\n" +
-	"\x06proven\x18\\ \x01(\x04R\x06proven\"v\n" +
+	"\x06proven\x18\\ \x01(\x04R\x06proven\x129\n" +
+	"\rsilent_relays\x18_ \x03(\v2\x14.tallylog.StreamInfoR\fsilentRelays\"v\n" +
 	"\n" +
 	"DiskReport\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
@@ -2049,13 +2058,14 @@ var file_snapshot_proto_goTypes = []any{
 	(*AppliedChange)(nil),     // 21: tallylog.AppliedChange
 	(*Recovery)(nil),          // 22: tallylog.Recovery
 	(*Dictionary)(nil),        // 23: tallylog.Dictionary
-	(Room)(0),                 // 24: tallylog.Room
-	(*CertifiedPeer)(nil),     // 25: tallylog.CertifiedPeer
-	(*Split)(nil),             // 26: tallylog.Split
-	(*Refusal)(nil),           // 27: tallylog.Refusal
-	(*ExtractSeal)(nil),       // 28: tallylog.ExtractSeal
-	(RetentionLimit)(0),       // 29: tallylog.RetentionLimit
-	(*ArchiveStanding)(nil),   // 30: tallylog.ArchiveStanding
+	(*StreamInfo)(nil),        // 24: tallylog.StreamInfo
+	(Room)(0),                 // 25: tallylog.Room
+	(*CertifiedPeer)(nil),     // 26: tallylog.CertifiedPeer
+	(*Split)(nil),             // 27: tallylog.Split
+	(*Refusal)(nil),           // 28: tallylog.Refusal
+	(*ExtractSeal)(nil),       // 29: tallylog.ExtractSeal
+	(RetentionLimit)(0),       // 30: tallylog.RetentionLimit
+	(*ArchiveStanding)(nil),   // 31: tallylog.ArchiveStanding
 }
 var file_snapshot_proto_depIdxs = []int32{
 	2,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
@@ -2076,33 +2086,34 @@ var file_snapshot_proto_depIdxs = []int32{
 	4,  // 15: tallylog.ControlSnapshot.revocation_rooms:type_name -> tallylog.RevocationRoom
 	3,  // 16: tallylog.ControlSnapshot.disks:type_name -> tallylog.DiskReport
 	23, // 17: tallylog.ControlSnapshot.dictionaries:type_name -> tallylog.Dictionary
-	24, // 18: tallylog.DiskReport.room:type_name -> tallylog.Room
-	6,  // 19: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
-	25, // 20: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	26, // 21: tallylog.TopicSnapshot.splits:type_name -> tallylog.Split
-	11, // 22: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
-	12, // 23: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	25, // 24: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	27, // 25: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
-	14, // 26: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
-	14, // 27: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
-	14, // 28: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	15, // 29: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
-	14, // 30: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
-	17, // 31: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	14, // 32: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
-	14, // 33: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
-	28, // 34: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
-	29, // 35: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
-	14, // 36: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
-	30, // 37: tallylog.TopicHistory.archives:type_name -> tallylog.ArchiveStanding
-	14, // 38: tallylog.TopicHistory.arrivals:type_name -> tallylog.RetentionMark
-	16, // 39: tallylog.TopicHistory.dues:type_name -> tallylog.Dues
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	24, // 18: tallylog.ControlSnapshot.silent_relays:type_name -> tallylog.StreamInfo
+	25, // 19: tallylog.DiskReport.room:type_name -> tallylog.Room
+	6,  // 20: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
+	26, // 21: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	27, // 22: tallylog.TopicSnapshot.splits:type_name -> tallylog.Split
+	11, // 23: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
+	12, // 24: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
+	26, // 25: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	28, // 26: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	14, // 27: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
+	14, // 28: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
+	14, // 29: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
+	15, // 30: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
+	14, // 31: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
+	17, // 32: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	14, // 33: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
+	14, // 34: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
+	29, // 35: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
+	30, // 36: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
+	14, // 37: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
+	31, // 38: tallylog.TopicHistory.archives:type_name -> tallylog.ArchiveStanding
+	14, // 39: tallylog.TopicHistory.arrivals:type_name -> tallylog.RetentionMark
+	16, // 40: tallylog.TopicHistory.dues:type_name -> tallylog.Dues
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }

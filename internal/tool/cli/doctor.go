@@ -137,12 +137,16 @@ func examineRelays(ctx context.Context, c *tallylog.Client) []checkup {
 		return []checkup{checkup{Check: "relay", Subject: thisMachine, Found: "cannot list them: " + err.Error()}.passes(false, "try tallylog status")}
 	}
 	var dials []func() checkup
-	for _, relay := range cluster.Relays {
+	for _, relay := range slices.Concat(cluster.Relays, cluster.SilentRelays) {
 		if !relay.Embedded {
 			dials = append(dials, func() checkup { return checkRelay(ctx, c, relay) })
 		}
 	}
 	all := together(dials)
+	for _, relay := range cluster.SilentRelays {
+		all = append(all, checkup{Check: "relay", Subject: relay.Member, Found: "the brokers no longer hear the one at " + relay.Address}.
+			passes(false, operator.SilenceAdvice(relay)))
+	}
 	for _, member := range operator.LackingRelays(cluster) {
 		all = append(all, checkup{Check: "relay", Subject: member, Found: "it has stores and no standalone relay, so it can carry little for other members' producers"}.
 			passes(false, "run one, with a certificate from tallylog cert issue --roles relay"))

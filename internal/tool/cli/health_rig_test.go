@@ -141,10 +141,10 @@ func startWatched(t *testing.T) *watched {
 	return w
 }
 
-func (w *watched) startRelay() {
+func (w *watched) startRelay() (stop func()) {
 	cfg, err := config.LoadRelay(w.dir.Relay(0))
 	w.must(err)
-	w.run(func(ctx context.Context) error {
+	return w.run(func(ctx context.Context) error {
 		return server.Machine{Sockets: &w.servers[relayOf0]}.RunRelay(ctx, cfg, slog.New(slog.DiscardHandler))
 	})
 }

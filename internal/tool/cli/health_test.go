@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/console"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
@@ -157,11 +156,28 @@ func TestARelayThatIsCutOffFromTheBrokersIsAProblem(t *testing.T) {
 	w.eventually("the doctor", cause, func() string { return fmt.Sprint(examineRelays(w.t.Context(), w.client)) })
 }
 
-// The cluster forgets a relay once it has closed its stream.
-func TestARelayThatStaysCutOffStaysAProblem(t *testing.T) {
-	known.Bug(t)
+func TestARelayThatIsStoppedInGoodOrderIsNoProblem(t *testing.T) {
+	t.Parallel()
 	w := startWatched(t)
-	w.startRelay()
+	stop := w.startRelay()
+	w.eventually("its probe", `"ready":true`, func() string { return w.get(relayOf0, "/ready") })
+	stop()
+	w.expectNoRelayProblem()
+}
+
+func (w *watched) expectNoRelayProblem() {
+	w.t.Helper()
+	cluster, err := w.client.DescribeCluster(w.t.Context())
+	w.must(err)
+	if problems := operator.RelayProblems(w.t.Context(), w.client, cluster); len(problems) > 0 {
+		w.t.Errorf("the relays have the problems %v", problems)
+	}
+}
+
+func TestARelayThatStaysCutOffStaysAProblem(t *testing.T) {
+	t.Parallel()
+	w := startWatched(t)
+	stop := w.startRelay()
 	w.eventually("its probe", `"ready":true`, func() string { return w.get(relayOf0, "/ready") })
 	w.cut([]int{relayOf0}, []int{0, 1, 2, 3, storeOf2, storeOf3})
 	const cause = "says: it reaches too few brokers"
@@ -172,6 +188,11 @@ func TestARelayThatStaysCutOffStaysAProblem(t *testing.T) {
 			t.Fatal("status no longer names it")
 		}
 	}
+	stop() // which it cannot tell the brokers
+	_, address, _ := strings.Cut(problems(), "tallylog relay retire ")
+	address, _, _ = strings.Cut(address, "}")
+	w.must(w.command("relay retire " + address))
+	w.expectNoRelayProblem()
 }
 
 // The members with stores run no standalone relay, which status lists as a problem.

@@ -14,7 +14,7 @@ import (
 func (a *app) relay() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "relay --config FILE",
-		Short:   "Run one standalone relay in the foreground, or list the open relays",
+		Short:   "Run one standalone relay in the foreground, or list and retire relays",
 		Example: "  tallylog relay --config bank-a/relay-1.toml",
 	}
 	tie := addTiedFlag(cmd)
@@ -23,9 +23,26 @@ func (a *app) relay() *cobra.Command {
 		return runServer(tie(ctx), a, server.RunRelay, cfg, cfg.AuditLog)
 	})
 	cmd.AddCommand(
-		relays.list(a, printRelays),
+		relays.list(a, printRelays), relayRetire(a),
 		relays.describe(a, "HOST:PORT", "127.0.0.1:7400", func(t *table, r tallylog.RelayInfo) { t.fields(r) }))
 	return cmd
+}
+
+func relayRetire(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use: "retire HOST:PORT", Short: "Say that one of your member's standalone relays is gone for good",
+		Long: `Say that one of your member's standalone relays is gone for good, so that status stops naming it.
+
+It needs an admin's profile, and no vote. A relay that is stopped in good order retires itself.
+One that runs again is watched again.`,
+		Example: "  tallylog relay retire relay.bank-a.example:7400", Args: arguments(1),
+		RunE: a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			if err := c.Admin().RetireRelay(ctx, args[0]); err != nil {
+				return err
+			}
+			return a.print(map[string]string{"retired": args[0]}, func(t *table) { t.row("The relay at " + args[0] + " is retired.") })
+		}),
+	}
 }
 
 func printRelays(t *table, all ...tallylog.RelayInfo) {

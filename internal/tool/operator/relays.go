@@ -78,7 +78,7 @@ func LackingRelays(cluster *tallylog.ClusterInfo) (names []string) {
 	return names
 }
 
-// MissingRelays words LackingRelays. The cluster soon forgets a relay that does not answer.
+// MissingRelays words LackingRelays.
 func MissingRelays(cluster *tallylog.ClusterInfo) (problems []tallylog.Problem) {
 	for _, member := range LackingRelays(cluster) {
 		problems = append(problems, tallylog.Problem{Kind: tallylog.ProblemRelay, Member: member, Text: "it has stores, and no standalone relay is running"})
@@ -86,22 +86,31 @@ func MissingRelays(cluster *tallylog.ClusterInfo) (problems []tallylog.Problem) 
 	return problems
 }
 
-// RelayProblems names the standalone relays that do not answer, say that they are unwell, or whose certificates end soon.
+// SilenceAdvice says what to do about one of the cluster's silent relays.
+func SilenceAdvice(relay tallylog.RelayInfo) string {
+	return "bring it back, or have an admin of " + relay.Member + " run tallylog relay retire " + relay.Address
+}
+
+// RelayProblems names the standalone relays that are silent, do not answer, say that they are unwell, or whose certificates end soon.
 func RelayProblems(ctx context.Context, client *tallylog.Client, cluster *tallylog.ClusterInfo) []tallylog.Problem {
-	problems := make([][]tallylog.Problem, len(cluster.Relays))
+	relays := slices.Concat(cluster.Relays, cluster.SilentRelays)
+	problems := make([][]tallylog.Problem, len(relays))
 	var dials sync.WaitGroup
-	for i, relay := range cluster.Relays {
+	for i, relay := range relays {
 		if !relay.Embedded {
-			dials.Go(func() { problems[i] = problemsOfRelay(ctx, client, relay) })
+			dials.Go(func() { problems[i] = problemsOfRelay(ctx, client, relay, i >= len(cluster.Relays)) })
 		}
 	}
 	dials.Wait()
 	return slices.Concat(problems...)
 }
 
-func problemsOfRelay(ctx context.Context, client *tallylog.Client, relay tallylog.RelayInfo) (problems []tallylog.Problem) {
+func problemsOfRelay(ctx context.Context, client *tallylog.Client, relay tallylog.RelayInfo, silent bool) (problems []tallylog.Problem) {
 	add := func(text string) {
 		problems = append(problems, tallylog.Problem{Kind: tallylog.ProblemRelay, Member: relay.Member, Text: text})
+	}
+	if silent {
+		add("the brokers no longer hear its relay at " + relay.Address + ": " + SilenceAdvice(relay))
 	}
 	found, err := ReachRelay(ctx, client, relay)
 	if err != nil {

@@ -18,17 +18,23 @@
 
 **Tests.** `TestABrokerWhoseSyncsHangIsNeitherReadyNorCounted`, `TestARelayThatIsCutOffFromTheBrokersIsAProblem`, `TestABrokerSaysWhileItHasNoRoomToCopyWhatWasGivenUp`, and a case of `TestEveryAccountOfHealthIsTheSameAndTrue`. That test's store which can dial only its broker now shows its own word too. On real processes, the probe failed at the first look after 10 s. A relay whose packets were dropped was named from about 8 s on, until its stream closed at about 28 s.
 
-**Cost.** Each call to a disk takes a lock twice, which was not measured. `status` dials each relay twice. It still knows only of relays whose streams are open, so one that stays cut off is left to its own probe and alert, like one that was stopped. Brokers could remember closed streams' addresses, but every operator would then go on dialling machines that had been given up.
+**Cost.** Each call to a disk takes a lock twice, which was not measured. `status` dials each relay twice.
 
-**What is open.** So `status --check` passes again about 30 s after a relay has lost every broker, while that relay still runs. The marked `TestARelayThatStaysCutOffStaysAProblem` shows it. One that still reaches two brokers of four stayed named for all of a 40 s cut.
+## A relay that stayed cut off
 
-**Why it stays open.** A relay is in no configuration, and nothing retires one but stopping it. Brokers see the same silence whether it was stopped for good or cut off, so nothing that the cluster holds today tells the two apart. Each way to tell them needs more than a small change.
+**How it showed.** `status` knew only of relays with open streams. So `status --check` passed again about 30 s after a relay had lost every broker, while that relay still ran.
 
-| Option | Why not yet |
+**Cause.** A relay is in no configuration, and nothing retired one but stopping it. Brokers see the same silence whether it was stopped for good or cut off.
+
+**Fix.** Under version 7 of the rules, execution remembers each standalone relay whose stream closed by itself, or at a recovery. `status`, `doctor` and the console name it until it opens another stream or is retired. A relay that is stopped in good order retires itself, so stopping one is still all that it takes. For one that was killed or lost, an admin of its member runs `relay retire`, which the problem's text spells out. Relays of earlier releases cannot run under these rules. One that the vote stops, or that was stopped in the 30 s before it, is named too. A relay is not remembered if its certificate was revoked while its stream was open, or if its member is banned or has no seat. Each member has at most `max_streams` entries, and the oldest gives way.
+
+| Option | Why not |
 |---|---|
 | Keep naming every relay that has gone | Each one that was retired, or moved to another address, would fail `status --check` for ever |
-| Have a relay say goodbye when it is stopped | One that was killed, lost with its machine or is of an earlier release says none. Only a new command could clear its alarm |
-| Remember the addresses, dial them, and name only those that answer with a problem | It would pass the marked test. But operators would dial addresses that were given up, and a relay that is cut off from them too would still pass for retired |
-| List each member's relays in the configuration, as its stores are | This is the whole cure, since the member then says which should run. It needs new rules, and a step whenever a relay is added or removed |
+| Only the goodbye, or only the command | A relay that was killed says no goodbye. With the command alone, stopping a relay as the manual says would leave an alarm |
+| Remember the addresses, dial them, and name only those that answer with a problem | A relay that is cut off from the operator too would still pass for retired |
+| List each member's relays in the configuration, as its stores are | It needs a vote whenever a relay is added or removed, and no running cluster has listed any |
 
-Meanwhile the relay's own `/ready` fails. `status` also names a member that has stores and no standalone relay left.
+**Tests.** `TestARelayThatStaysCutOffStaysAProblem` has lost its mark, and goes on to retire the relay. `TestARelayThatIsStoppedInGoodOrderIsNoProblem`, `TestASilentRelayIsRememberedUntilItIsBackOrItsOwnMemberRetiresIt` and `TestAMemberHasNoMoreSilentRelaysThanItMayHaveStreams` are new. The script `upgrade` used to wait until the relay that the vote had stopped was forgotten. It now sees that relay named, and starts it on the new release.
+
+**Cost.** A relay takes one ordered request to stop, or 2 s if the cluster does not answer. One that is stopped in good order by mistake is not missed. A recovery from a backup can bring back a relay that was retired since. Brokers' metrics do not count silent relays, which have their own alerts.
