@@ -1,6 +1,6 @@
 # Where the manual promised less than the brief
 
-[The list of promises](promises.md) ends with twelve such places, as of the third release. This is how each stood at the fourth release. [The known issues](../README.md#known-issues) say what is open now.
+[The list of promises](promises.md) ends with twelve such places, as of the third release. This is how each stood at the fourth release. [The known issues](../docs/known-issues.md) say what is open now.
 
 | # | The difference | State | Evidence or argument |
 |---|---|---|---|
