@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -14,7 +15,7 @@ import (
 // session returns the live session that the consumer has a right to, or nil.
 func (c *consumer) session() *group.Worker {
 	w, live := c.feed.block.Workers.Get(wire.WorkerID(c.hello.GetWorker()))
-	if !live || !w.Is(c.conn.Peer()) || w.Group != c.hello.Group || w.Topic != wire.TopicID(c.hello.Topic) {
+	if !live || !w.Is(c.conn.Peer()) || w.Group != c.hello.Group || !slices.Equal(w.Topics, lane.TopicsOf(c.hello)) {
 		return nil
 	}
 	return w

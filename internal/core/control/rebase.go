@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -63,7 +64,11 @@ func merge(base, wanted, now *wire.Cluster) (*wire.Cluster, bool) {
 		renumber(&t.Id)
 	}
 	for _, g := range wanted.Groups {
-		renumber(&g.Topic)
+		topics := lane.TopicsOf(g)
+		for i := range topics {
+			renumber((*uint32)(&topics[i]))
+		}
+		g.Topic, g.MoreTopics = topics.Wire()
 	}
 	if !proto.Equal(base.Settings, wanted.Settings) {
 		if !proto.Equal(base.Settings, now.Settings) {

@@ -150,8 +150,7 @@ func (s *State) describeWeight(group string) int {
 	if s.firstRules() {
 		return heavyWeight
 	}
-	lanes := s.cluster.Topic(wire.TopicID(s.cluster.Group(group).GetTopic())).GetLanes()
-	return max(heavyWeight, shareWeight*int(lanes)/identity.MaxLanes)
+	return max(heavyWeight, shareWeight*identity.StrandsOf(s.cluster, s.cluster.Group(group))/identity.MaxLanes)
 }
 
 // pending returns nil if a request could go in a block of that time, given room.

@@ -17,15 +17,16 @@ import (
 // followBounds copies them from the configuration.
 func (g *group) followBounds(env Env) {
 	bounds := identity.BoundsOf(g.config(env))
-	for number, l := range g.Lanes {
-		if l.Voted = nil; len(bounds.Until) > 0 {
-			l.Until = new(lane.At(bounds.Until, number))
+	each := len(bounds.Until) / len(g.topics)
+	for s := range strands(g) {
+		if s.Voted = nil; each > 0 {
+			s.Until = new(lane.At(bounds.Until[lane.PlaceOf(s.name)*each:][:each], s.id.Number))
 		}
 	}
 	slices.SortStableFunc(bounds.Rejections, func(a, b *wire.VotedRejection) int { return cmp.Compare(a.Offset, b.Offset) })
 	for _, r := range bounds.Rejections {
-		if int(r.Lane) < len(g.Lanes) { // unless the group never began
-			g.Lanes[r.Lane].Voted = append(g.Lanes[r.Lane].Voted, r)
+		if s, exists := strandNamed(g, r.Lane); exists { // unless the group never began
+			s.Voted = append(s.Voted, r)
 		}
 	}
 	g.reviewBounds(env)
@@ -33,17 +34,17 @@ func (g *group) followBounds(env Env) {
 
 // reviewBounds passes the rejected events that vacant lanes have come to, and asks for each lane whose grant must change.
 func (g *group) reviewBounds(env Env) {
-	for number, l := range g.Lanes {
-		for len(l.Voted) > 0 && (l.Voted[0].Offset < l.Committed || g.passRejected(env, number)) {
+	for l := range strands(g) {
+		for len(l.Voted) > 0 && (l.Voted[0].Offset < l.Committed || g.passRejected(env, l)) {
 			l.Voted = l.Voted[1:]
 		}
-		stop, granted := stopOf(l), l.GrantedUntil
-		if l.Owner == 0 || l.Moving != wire.Cause_CAUSE_NONE || stop == granted {
+		stop, granted := stopOf(l.GroupLaneState), l.GrantedUntil
+		if l.whole.Owner == 0 || l.whole.Moving != wire.Cause_CAUSE_NONE || stop == granted {
 			continue
 		}
 		// A rejected event cannot be passed until it exists, so a new grant would be the same.
-		if stop == nil || granted == nil || *stop != *granted || finished(l) || *stop == l.Committed && *stop < g.laneEnd(env, number) {
-			g.askToGiveUp(env, l, wire.Cause_CAUSE_BOUND)
+		if stop == nil || granted == nil || *stop != *granted || finished(l.whole) || *stop == l.Committed && *stop < l.end(env) {
+			g.askToGiveUp(env, l.whole, wire.Cause_CAUSE_BOUND)
 		}
 	}
 	if slices.ContainsFunc(g.open, finished) {
@@ -52,10 +53,9 @@ func (g *group) reviewBounds(env Env) {
 	}
 }
 
-func (g *group) passRejected(env Env, number int) bool {
-	l := g.Lanes[number]
-	r := l.Voted[0]
-	if l.Owner != 0 || l.Birth != nil || r.Offset != l.Committed || r.Offset >= g.laneEnd(env, number) {
+func (g *group) passRejected(env Env, s strand) bool {
+	l, r := s.whole, s.Voted[0]
+	if l.Owner != 0 || unborn(l) || r.Offset != s.Committed || r.Offset >= s.end(env) {
 		return false
 	}
 	if env.sixthRules() {
@@ -75,18 +75,18 @@ func (g *group) passRejected(env Env, number int) bool {
 	if !g.own() {
 		approvers = env.Approvers(lists)
 	}
-	g.record(env, &wire.GroupRecord{Kind: wire.GroupRecord_COMMIT, Lane: r.Lane, Epoch: l.Epoch, From: r.Offset, To: r.Offset + 1})
-	g.record(env, &wire.GroupRecord{Kind: wire.GroupRecord_REJECTION, Lane: r.Lane, Epoch: l.Epoch, From: r.Offset, To: r.Offset + 1, Reason: r.Reason, Approvers: approvers})
-	l.Committed, l.Stalls = r.Offset+1, 0
-	dropCommittedMarks(l)
+	g.record(env, s.id.Topic, &wire.GroupRecord{Kind: wire.GroupRecord_COMMIT, Lane: s.id.Number, Epoch: l.Epoch, From: r.Offset, To: r.Offset + 1})
+	g.record(env, s.id.Topic, &wire.GroupRecord{Kind: wire.GroupRecord_REJECTION, Lane: s.id.Number, Epoch: l.Epoch, From: r.Offset, To: r.Offset + 1, Reason: r.Reason, Approvers: approvers})
+	s.Committed, l.Stalls = r.Offset+1, 0
+	dropCommittedMarks(s.GroupLaneState)
 	restartAge(env, l)
 	if move := g.moves[r.Lane]; move != nil {
-		move.From, move.To = l.Committed, l.Committed
+		move.From, move.To = s.Committed, s.Committed
 	}
 	return true
 }
 
-// stopOf returns the first offset that no owner may handle, or nil.
+// stopOf returns the first offset of a strand that no owner may handle, or nil.
 func stopOf(l *wire.GroupLaneState) *uint64 {
 	if len(l.Voted) > 0 && (l.Until == nil || l.Voted[0].Offset < *l.Until) {
 		return new(l.Voted[0].Offset)
@@ -96,13 +96,10 @@ func stopOf(l *wire.GroupLaneState) *uint64 {
 	return nil
 }
 
-func finished(l *wire.GroupLaneState) bool { return l.Until != nil && l.Committed >= *l.Until }
+// atEnd reports whether a strand has come to its group's end.
+func atEnd(s *wire.GroupLaneState) bool { return s.Until != nil && s.Committed >= *s.Until }
 
-// laneEnd returns where a lane ends for this group.
-func (g *group) laneEnd(env Env, number int) uint64 {
-	end := env.Lanes.End(g.laneID(number))
-	if l := g.Lanes[number]; l.Until != nil {
-		return min(end, max(*l.Until, l.Committed))
-	}
-	return end
+// finished reports whether all of a lane's strands have.
+func finished(l *wire.GroupLaneState) bool {
+	return !anyPart(l, func(s *wire.GroupLaneState) bool { return !atEnd(s) })
 }

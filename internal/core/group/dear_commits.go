@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -18,24 +19,36 @@ type Dues interface {
 
 // chargeDues refuses an overspent member's small commits, unless no other member could take its lanes. Then appends wait instead.
 func (g *group) chargeDues(env Env, member wire.MemberID, request *identity.Request, verdicts []*wire.LaneVerdict) *wire.Refusal {
-	var events uint64
-	for _, v := range verdicts {
-		events += v.To - v.From
-	}
-	if events == 0 || g.own() || env.Accounts == nil {
+	if g.own() || env.Accounts == nil {
 		return nil
 	}
-	topic, bytes := wire.TopicID(g.Topic), uint64(keptBytes(request, verdicts))
-	if env.Accounts.Overspent(env.Cluster, topic, member) && env.Accounts.Dear(topic, bytes, events) && g.anyWithinDues(env) {
-		return wire.Refuse(wire.Refusal_LIMIT, "the brokers' disks are short, and the commits of member %d take far more room than their events: commit more events at a time, or give the disks more", member)
+	type charge struct {
+		topic         wire.TopicID
+		bytes, events uint64
 	}
-	env.Accounts.Commit(topic, member, bytes, events)
+	charges := make([]charge, 0, lane.MaxGroupTopics)
+	for topic, own := range credited(g, request.Body.GetGroup().GetCommit(), verdicts) {
+		c := charge{topic: topic, bytes: uint64(keptBytes(request, own))}
+		for _, v := range own {
+			c.events += v.To - v.From
+		}
+		if env.Accounts.Overspent(env.Cluster, topic, member) && env.Accounts.Dear(topic, c.bytes, c.events) && g.anyWithinDues(env) {
+			return wire.Refuse(wire.Refusal_LIMIT, "the brokers' disks are short, and the commits of member %d take far more room than their events: commit more events at a time, or give the disks more", member)
+		}
+		charges = append(charges, c)
+	}
+	for _, c := range charges {
+		env.Accounts.Commit(c.topic, member, c.bytes, c.events)
+	}
 	return nil
 }
 
+// anyWithinDues reports whether some worker's member may commit in all the group's topics.
 func (g *group) anyWithinDues(env Env) bool {
 	return slices.ContainsFunc(g.Workers, func(w *wire.GroupWorkerState) bool {
-		return !env.Accounts.Overspent(env.Cluster, wire.TopicID(g.Topic), wire.MemberID(w.Peer.Member))
+		return !slices.ContainsFunc(g.topics, func(topic wire.TopicID) bool {
+			return env.Accounts.Overspent(env.Cluster, topic, wire.MemberID(w.Peer.Member))
+		})
 	})
 }
 
@@ -43,6 +56,6 @@ func (g *group) anyWithinDues(env Env) bool {
 func (gs *Groups) Overspent(env Env, topic wire.TopicID) bool {
 	overspent := func(member uint32) bool { return env.Accounts.Overspent(env.Cluster, topic, wire.MemberID(member)) }
 	return slices.ContainsFunc(gs.groups, func(g *group) bool {
-		return wire.TopicID(g.Topic) == topic && !g.own() && slices.ContainsFunc(env.Cluster.Group(g.Name).GetMembers(), overspent) && !g.anyWithinDues(env)
+		return g.topics.Has(topic) && !g.own() && slices.ContainsFunc(env.Cluster.Group(g.Name).GetMembers(), overspent) && !g.anyWithinDues(env)
 	})
 }

@@ -35,8 +35,9 @@ func (gs *Groups) noteDebts(env Env, seat wire.Seat, until int64, encoded []byte
 			continue
 		}
 		g, recent := s.group, lengthened(debt.Recent, len(debt.Lanes))
-		for i, number := range debt.Lanes {
-			if int(number) >= len(g.Lanes) || g.Lanes[number].Owner != s.Id {
+		for i, name := range debt.Lanes {
+			l, exists := strandNamed(g, name)
+			if !exists || l.whole.Owner != s.Id {
 				continue
 			}
 			if owed[g] == nil {
@@ -44,8 +45,8 @@ func (gs *Groups) noteDebts(env Env, seat wire.Seat, until int64, encoded []byte
 			}
 			owed[g][s.Peer.Member] = true
 			// An owner that has yet to commit what it was sent a while ago is not waiting for this source.
-			if l := g.Lanes[number]; l.Committed <= debt.Offsets[i] && debt.Offsets[i]-l.Committed <= recent[i] {
-				state(&l.OwedUntil)
+			if l.Committed <= debt.Offsets[i] && debt.Offsets[i]-l.Committed <= recent[i] {
+				state(&l.whole.OwedUntil)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package group
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -20,10 +21,11 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 	if g == nil {
 		return nil, unknown
 	}
-	if !env.Cluster.MayRead(peer.Member, wire.TopicID(g.Topic)) || !peer.Roles.Has(identity.Worker|identity.Reader|identity.Admin) {
+	closed := func(topic wire.TopicID) bool { return !env.Cluster.MayRead(peer.Member, topic) }
+	if slices.ContainsFunc(g.topics, closed) || !peer.Roles.Has(identity.Worker|identity.Reader|identity.Admin) {
 		return nil, wire.Refuse(wire.Refusal_DENIED, "only a worker, reader or admin who may read its topic may see group %q", g.Name)
 	}
-	if denial := env.Cluster.TopicDenial(peer, wire.TopicID(g.Topic)); denial != nil {
+	if denial := env.Cluster.TopicDenial(peer, g.topics...); denial != nil {
 		return nil, denial
 	}
 	if denial := peer.HistoryDenial(g.Name); denial != nil && env.Cluster.Rules() >= identity.SixthRules {
@@ -39,14 +41,17 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 		g.settle(env)
 	}
 	info := &wire.GroupInfo{Version: g.Version, Identity: g.Identity, Overtaken: g.overtaken(env) != nil}
-	for number, l := range g.Lanes {
-		info.Lanes = append(info.Lanes, &wire.GroupLaneInfo{
-			Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: g.laneEnd(env, number),
-			Moving: l.Moving, Trouble: l.Trouble, Lag: lag(env, l), Birth: l.Birth, Paused: l.Paused, Pausers: l.Pausers,
-		})
-		if finished(l) { // its parent may end below its birth
-			info.Lanes[number].Birth = nil
+	for s := range strands(g) {
+		l := s.whole
+		row := &wire.GroupLaneInfo{
+			Owner: l.Owner, Epoch: l.Epoch, Committed: s.Committed, End: s.end(env),
+			Moving: l.Moving, Trouble: s.Trouble, Lag: lagOf(env, s.GroupLaneState), Birth: s.Birth, Paused: l.Paused, Pausers: l.Pausers,
 		}
+		if info.Lanes = append(info.Lanes, row); s.finished() { // its parent may end below its birth
+			row.Birth = nil
+		}
+	}
+	for _, l := range g.Lanes {
 		if env.Cluster.Rules() >= identity.FifthRules {
 			info.ArrivalRate, info.CommitRate = info.ArrivalRate+sumRate(l.Load), info.CommitRate+sumRate(l.Progress)
 		}

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -14,6 +15,9 @@ func (gs *Groups) Emit(env Env, request *identity.Request, session wire.SessionI
 	commit := request.Body.GetGroup().GetCommit()
 	e, s := commit.OpenEmission(), gs.sessions[wire.WorkerID(commit.GetWorker())]
 	if s == nil || e == nil || wire.SessionID(e.Session) != session || e.Group != s.group.Name || e.Topic != s.group.Topic || !accountsFor(commit, e, events) {
+		return nil, false
+	}
+	if g := s.group; g.topics.Several() && (!bytes.Equal(e.MoreTopics, g.MoreTopics) || events > 0 && e.ResultRuns() == nil) {
 		return nil, false
 	}
 	result, refusal := gs.commitLanes(env, request, commit, e)
@@ -43,8 +47,8 @@ func failed(v *wire.LaneVerdict) bool { return v.Code != wire.LaneVerdict_ACCEPT
 func (g *group) requireStarts(commit *wire.Commit, starts []uint64, verdicts []*wire.LaneVerdict) {
 	for i, v := range verdicts {
 		if !failed(v) || v.Code == wire.LaneVerdict_BACKWARD {
-			if committed := g.Lanes[commit.Lanes[i].Lane].Committed; committed != starts[i] {
-				verdicts[i] = &wire.LaneVerdict{Code: wire.LaneVerdict_WRONG_START, From: committed}
+			if l, _ := strandNamed(g, commit.Lanes[i].Lane); l.Committed != starts[i] {
+				verdicts[i] = &wire.LaneVerdict{Code: wire.LaneVerdict_WRONG_START, From: l.Committed}
 			}
 		}
 	}

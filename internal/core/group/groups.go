@@ -7,7 +7,8 @@
 // roles and access lists itself.
 //
 // Who gets which lane is in package assign, ceiling.go and shed.go, when a lane is taken in judge.go,
-// who has it next in turns.go and silence.go, and what that costs its member in penalty.go. Which lanes go to nobody is in waiting.go.
+// who has it next in turns.go and silence.go, and what that costs its member in penalty.go. Which lanes go to nobody is in waiting.go,
+// and how several topics share one table of lanes in strands.go.
 package group
 
 import (
@@ -87,13 +88,14 @@ type group struct {
 	*wire.GroupState
 	participants map[uint32]bool // those with workers, or nil if the workers have changed
 
-	all *Groups
+	all    *Groups
+	topics lane.Topics
 	// open has the lanes that do not wait, which are all that the assignor shares out. unborn has those that wait for a parent.
 	open, unborn []*wire.GroupLaneState
 
 	unsettled bool                         // workers, owners or standings changed in this block
 	changed   bool                         // the version must rise
-	moves     map[uint32]*wire.GroupRecord // of the lanes that lost their owner in this block
+	moves     map[uint32]*wire.GroupRecord // by strand, of the lanes that lost their owner in this block
 	touched   map[wire.WorkerID]bool       // workers whose assignment changed in this block
 	traffic   *traffic                     // set from a review until the lanes are planned, if loads may move any
 }
@@ -111,15 +113,15 @@ func New() *Groups {
 // are most of a group that lags, so they are set aside and shared, not cloned.
 func (gs *Groups) Snapshot() *wire.GroupsSnapshot {
 	var marks [][]*wire.GroupLaneMark
-	for _, g := range gs.state.Groups {
-		for _, l := range g.Lanes {
-			marks, l.Marks = append(marks, l.Marks), nil
+	for _, g := range gs.groups {
+		for s := range strands(g) {
+			marks, s.Marks = append(marks, s.Marks), nil
 		}
 	}
 	snapshot := proto.CloneOf(gs.state)
-	for i, g := range gs.state.Groups {
-		for j, l := range g.Lanes {
-			l.Marks, snapshot.Groups[i].Lanes[j].Marks = marks[0], slices.Clone(marks[0])
+	for i, g := range gs.groups {
+		for s := range strands(g) {
+			s.Marks, partAt(snapshot.Groups[i].Lanes[s.id.Number], lane.PlaceOf(s.name)).Marks = marks[0], slices.Clone(marks[0])
 			marks = marks[1:]
 		}
 	}
@@ -138,6 +140,8 @@ func Restore(snapshot *wire.GroupsSnapshot) (*Groups, error) {
 		for _, l := range state.Lanes {
 			if l.Owner != 0 && g.session(l.Owner) == nil {
 				return nil, errors.New("group: the snapshot has a lane whose owner is missing")
+			} else if len(l.More) != len(g.topics)-1 {
+				return nil, errors.New("group: the snapshot has a lane without one strand for each topic")
 			}
 		}
 	}
@@ -146,7 +150,7 @@ func Restore(snapshot *wire.GroupsSnapshot) (*Groups, error) {
 }
 
 func (gs *Groups) index(state *wire.GroupState) *group {
-	g := &group{GroupState: state, all: gs, moves: map[uint32]*wire.GroupRecord{}, touched: map[wire.WorkerID]bool{}}
+	g := &group{GroupState: state, all: gs, topics: lane.TopicsOf(state), moves: map[uint32]*wire.GroupRecord{}, touched: map[wire.WorkerID]bool{}}
 	gs.groups = append(gs.groups, g)
 	g.sortLanes()
 	return g
@@ -209,15 +213,16 @@ func (gs *Groups) named(name string) *group {
 	return nil
 }
 
-func (g *group) laneID(number int) lane.ID {
-	return lane.ID{Topic: wire.TopicID(g.Topic), Number: uint32(number)}
-}
-
-// record adds an entry to the block's history.
-func (g *group) record(env Env, r *wire.GroupRecord) *wire.GroupRecord {
+// record adds an entry to a topic's history in this block.
+func (g *group) record(env Env, topic wire.TopicID, r *wire.GroupRecord) *wire.GroupRecord {
 	r.Group, r.Height, r.Time = g.Name, env.Height, env.Time
 	if !env.firstRules() {
-		r.GroupId, r.Topic = g.Identity.GetId(), g.Topic
+		r.GroupId, r.Topic = g.Identity.GetId(), uint32(topic)
+	}
+	if g.topics.Several() {
+		for _, id := range g.topics {
+			r.Topics = append(r.Topics, uint32(id))
+		}
 	}
 	g.all.records = append(g.all.records, r)
 	return r

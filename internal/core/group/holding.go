@@ -28,8 +28,8 @@ func (gs *Groups) ReplayedFrom(env Env, topic wire.TopicID) []uint64 {
 		id := lane.ID{Topic: topic, Number: uint32(number)}
 		offsets[number] = env.Lanes.Start(id)
 		for _, g := range gs.groups {
-			if g.needs(env, id, 0, offsets[number]) {
-				offsets[number], replayed = g.Lanes[number].Committed, true
+			if s, held := g.held(id); held && s.needs(env, 0, offsets[number]) {
+				offsets[number], replayed = s.Committed, true
 			}
 		}
 	}
@@ -39,28 +39,31 @@ func (gs *Groups) ReplayedFrom(env Env, topic wire.TopicID) []uint64 {
 	return offsets
 }
 
-// needs reports whether a group has yet to commit any of a lane's offsets [from, to).
-func (g *group) needs(env Env, id lane.ID, from, to uint64) bool {
-	return g.holds(id) && max(from, g.Lanes[id.Number].Committed) < min(to, g.laneEnd(env, int(id.Number)))
+// needs reports whether its group has yet to commit any of a strand's offsets [from, to).
+func (s strand) needs(env Env, from, to uint64) bool {
+	return max(from, s.Committed) < min(to, s.end(env))
 }
 
 // holdsBelow reports whether a group keeps retention from reaching an offset.
 func (g *group) holdsBelow(env Env, id lane.ID, end uint64) bool {
+	s, held := g.held(id)
 	if env.sixthRules() {
-		return g.needs(env, id, env.Lanes.Start(id), end)
+		return held && s.needs(env, env.Lanes.Start(id), end)
 	}
-	return g.holds(id) && g.Lanes[id.Number].Committed < end
+	return held && s.Committed < end
 }
 
-func (g *group) holds(id lane.ID) bool {
-	return wire.TopicID(g.Topic) == id.Topic && !g.own() && int(id.Number) < len(g.Lanes) && !finished(g.Lanes[id.Number])
+// held returns a lane's strand, if retention waits for that.
+func (g *group) held(id lane.ID) (strand, bool) {
+	s, exists := strandIn(g, id)
+	return s, exists && !g.own() && !s.finished()
 }
 
 // WithinKept returns, for HeldLane alone, those of a topic's groups that need no archive. The fifth rules wait only for those.
 func (gs *Groups) WithinKept(env Env, topic wire.TopicID) *Groups {
 	return &Groups{groups: slices.DeleteFunc(slices.Clone(gs.groups), func(g *group) bool {
-		for number, l := range g.Lanes {
-			if wire.TopicID(g.Topic) != topic || l.Committed < env.Lanes.Start(g.laneID(number)) && !finished(l) {
+		for s := range strands(g) {
+			if s.id.Topic != topic || s.Committed < env.Lanes.Start(s.id) && !s.finished() {
 				return true
 			}
 		}

@@ -2,6 +2,7 @@ package group
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -17,18 +18,18 @@ func (g *group) overtaken(env Env) *wire.Refusal {
 	if !g.own() {
 		return nil
 	}
-	for number, l := range g.Lanes {
-		if start := env.Lanes.Start(g.laneID(number)); l.Committed < start && !finished(l) && !g.mayBeArchived(env, l) {
+	for l := range strands(g) {
+		if start := env.Lanes.Start(l.id); l.Committed < start && !l.finished() && !g.mayBeArchived(env, l) {
 			return wire.Refuse(wire.Refusal_TRIMMED,
-				"retention overtook group %q, which is at offset %d of lane %d, where events are kept from %d: delete it, and create it again", g.Name, l.Committed, number, start)
+				"retention overtook group %q, which is at offset %d of %s, where events are kept from %d: delete it, and create it again", g.Name, l.Committed, l.inWords(env), start)
 		}
 	}
 	return nil
 }
 
 // mayBeArchived reports whether an archive may have a lane's oldest uncommitted event.
-func (g *group) mayBeArchived(env Env, l *wire.GroupLaneState) bool {
-	topic := wire.TopicID(g.Topic)
+func (g *group) mayBeArchived(env Env, l strand) bool {
+	topic := l.id.Topic
 	age := env.Cluster.Topic(topic).GetArchiveAge()
 	expired := env.sixthRules() && age > 0 && len(l.Marks) > 0 && env.Settled-l.Marks[0].Date > age
 	return env.Cluster.Archived(topic) && !g.Overtaken && !expired
@@ -36,7 +37,7 @@ func (g *group) mayBeArchived(env Env, l *wire.GroupLaneState) bool {
 
 // noteOvertaken is for a change of the configuration, which may list an archive that begins after the group's place.
 func (g *group) noteOvertaken(env Env) {
-	if env.sixthRules() && env.Before != nil && !env.Before.Archived(wire.TopicID(g.Topic)) {
+	if env.sixthRules() && env.Before != nil && slices.ContainsFunc(g.topics, func(topic wire.TopicID) bool { return !env.Before.Archived(topic) }) {
 		env.Cluster = env.Before
 		g.Overtaken = g.overtaken(env) != nil
 	}

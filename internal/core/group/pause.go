@@ -30,7 +30,7 @@ func (gs *Groups) pause(env Env, peer identity.Peer, encoded []byte) (*wire.Grou
 	member, meant, changed := uint32(peer.Member), make([]bool, len(g.Lanes)), []*wire.GroupLaneState(nil)
 	for number, l := range g.Lanes {
 		_, named := slices.BinarySearch(op.Lanes, uint32(number))
-		withParent := op.Resume && slices.Contains(l.InheritedPausers, member) && meant[env.birth(g.laneID(number)).GetParent()]
+		withParent := op.Resume && slices.Contains(l.InheritedPausers, member) && meant[env.birth(strandAt(g, 0, number).id).GetParent()]
 		if meant[number] = named || len(op.Lanes) == 0 || withParent; meant[number] && slices.Contains(l.Pausers, member) == op.Resume {
 			changed = append(changed, l)
 		}

@@ -25,7 +25,7 @@ func (gs *Groups) spare(r *Reserve) uint64 {
 	kept := lastChapters * r.Chapter
 	for _, g := range gs.groups {
 		if len(g.Workers) > 0 {
-			kept += moveBytes * uint64(len(g.Lanes))
+			kept += moveBytes * uint64(len(g.Lanes)*len(g.topics))
 		}
 	}
 	return r.Left - min(r.Left, kept)

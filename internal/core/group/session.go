@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -61,7 +62,9 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 		return nil, wire.Refuse(wire.Refusal_DENIED, "the certificate lacks the worker role")
 	case !env.Cluster.MayWork(peer.Member, g.Name):
 		return nil, wire.Refuse(wire.Refusal_DENIED, "member %d may not work in group %q", peer.Member, g.Name)
-	case env.Cluster.Rules() >= identity.FourthRules && !meant(join, g.Topic, g.Identity.GetId()):
+	case g.topics.Several() && !join.Again && !g.topics.SameSet(lane.TopicsOf(join)):
+		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "group %q works on %d topics, and takes only a worker that names them all", g.Name, len(g.topics))
+	case env.Cluster.Rules() >= identity.FourthRules && !meant(join, g.topics, g.Identity.GetId()):
 		return nil, notMeant(g.Name)
 	case len(join.Name) > MaxNameBytes:
 		return nil, wire.Refuse(wire.Refusal_INVALID, "a worker's name may have at most %d bytes", MaxNameBytes)
@@ -84,9 +87,9 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 	return &wire.GroupResult{Worker: s.Id, Config: g.config(env), GroupId: g.Identity.GetId(), CommitInterval: g.commitInterval(env)}, nil
 }
 
-// meant reports whether a join is for the group with that topic and id, and not for another of its name.
-func meant(join *wire.Join, topic uint32, id uint64) bool {
-	return (join.Topic == 0 || join.Topic == topic) && (!join.Again || join.GroupId == id)
+// meant reports whether a join is for the group with those topics and that id, and not for another of its name.
+func meant(join *wire.Join, topics lane.Topics, id uint64) bool {
+	return (join.Topic == 0 && !topics.Several() || topics.SameSet(lane.TopicsOf(join))) && (!join.Again || join.GroupId == id)
 }
 
 // notMeant is the refusal of a join that is not.
@@ -106,14 +109,14 @@ func (g *group) chargeMoves(env Env, member wire.MemberID, lanes, shares int) *w
 		joinsPerMinute = min(joinsPerMinute, flapsPerMinute*(own.Workers+1))
 	}
 	movesPaidAt, joinsPaidAt := standing.MovesPaidAt, g.all.state.JoinsPaidAt[member]
-	if !env.firstRules() && !spend(&movesPaidAt, env.Elapsed, movesPerMinute*int64(shares)/int64(lanes)) {
+	if !env.firstRules() && !spend(&movesPaidAt, env.Elapsed, movesPerMinute*int64(shares)/int64(lanes*len(g.topics))) {
 		return wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit for the lanes that its joins move in group %q", member, g.Name)
 	}
 	if !spend(&joinsPaidAt, env.Elapsed, int64(joinsPerMinute)) {
 		return wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit of %d joins a minute", member, joinsPerMinute)
 	}
 	if !env.firstRules() && env.Room >= wire.Room_ROOM_RESERVE {
-		if refusal := g.chargeReserve(env, member, moveBytes*lanes/shares); refusal != nil {
+		if refusal := g.chargeReserve(env, member, len(g.topics)*moveBytes*lanes/shares); refusal != nil {
 			return refusal
 		}
 	} else if refusal := g.chargeHistory(env, member, moveBytes*lanes/shares); refusal != nil {

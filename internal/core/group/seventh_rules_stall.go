@@ -23,13 +23,13 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 	}
 	lanes, works := make([]stall.Lane, len(g.Lanes)), make([]bool, len(g.Standings))
 	for number, l := range g.Lanes {
-		works[l.Member] = works[l.Member] || l.Owner != 0 && l.Committed > l.GrantedFrom
+		works[l.Member] = works[l.Member] || l.Owner != 0 && advancedSinceGrant(l)
 		owner := g.session(l.Owner)
 		lanes[number] = stall.Lane{
 			Limited: owner != nil && owner.Proven > 0,
 			Clock:   l.Clock, Worker: l.Owner, Member: int(l.Member), WorkerSince: l.OwnerSince, MemberSince: l.MemberSince,
 			Vacant: l.Owner == 0 && g.moves[uint32(number)] == nil, Asked: l.Moving == wire.Cause_CAUSE_STALL, InTurns: len(l.Turns) > 0, Offer: offerOf(g, env, l),
-			Age: age(env, l), Lag: lag(env, l), Backlog: l.ReviewedEnd - min(l.Committed, l.ReviewedEnd), Arrived: f.arrived[number],
+			Age: age(env, l), Lag: lag(env, l), Backlog: backlog(l), Arrived: f.arrived[number],
 			Committed: f.committed[number], Load: l.Load, Progress: l.Progress,
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -18,6 +19,7 @@ const (
 	voucherBytes  = 192 // without its ranges
 	entryBytes    = 32  // of a lane, a range or a rejection, without its text
 	moveBytes     = 128 // of the record of a move
+	runBytes      = 5   // of a run of results
 	creditBytes   = 192 // of the record of a lane or a rejection, without its text
 )
 
@@ -43,16 +45,18 @@ type Accounts interface {
 	Cramped() bool
 }
 
-// overdrawn reports whether a member owes the group's topic more than so many times what it may.
+// overdrawn reports whether a member owes one of the group's topics more than so many times what it may.
 func (g *group) overdrawn(env Env, member wire.MemberID, times uint64) bool {
 	if !env.sixthRules() || env.Accounts == nil {
 		return false
 	}
-	debt, most := env.Accounts.Debt(env.Cluster, wire.TopicID(g.Topic), member)
-	return debt > times*most && (g.own() || debt > env.Accounts.Harmless(env.Cluster, wire.TopicID(g.Topic), member))
+	return slices.ContainsFunc(g.topics, func(topic wire.TopicID) bool {
+		debt, most := env.Accounts.Debt(env.Cluster, topic, member)
+		return debt > times*most && (g.own() || debt > env.Accounts.Harmless(env.Cluster, topic, member))
+	})
 }
 
-// chargeHistory takes the records that a join or a pause may cause from its member's account. A group that was voted for must
+// chargeHistory takes the records that a join or a pause may cause in each topic from its member's account. A group that was voted for must
 // go on, so there a member that is overdrawn keeps a slow rate. An own group is charged for each record as it is made.
 func (g *group) chargeHistory(env Env, member wire.MemberID, bytes int) *wire.Refusal {
 	switch {
@@ -62,10 +66,12 @@ func (g *group) chargeHistory(env Env, member wire.MemberID, bytes int) *wire.Re
 		return g.ledgerFull(env)
 	case g.crowdsOut(env, member):
 		return crowdingRefusal(member)
-	case g.overdrawn(env, member, 1) && !g.spend(env, member, min(bytes, surplusBytes/env.surplusDilution(member))):
+	case g.overdrawn(env, member, 1) && !g.spend(env, member, min(bytes*len(g.topics), surplusBytes/env.surplusDilution(member))):
 		return wire.Refuse(wire.Refusal_LIMIT, "the joins and pauses of member %d have added far more to the topic's history than its events, so it must wait some minutes", member)
 	}
-	env.Accounts.Charge(wire.TopicID(g.Topic), member, uint64(bytes))
+	for _, topic := range g.topics {
+		env.Accounts.Charge(topic, member, uint64(bytes))
+	}
 	return nil
 }
 
@@ -76,9 +82,10 @@ func (g *group) crowdsOut(env Env, member wire.MemberID) bool {
 	}
 	// Beside others, it could make its own lanes late for the purpose. Alone, it could as well hold retention back.
 	alone := !slices.ContainsFunc(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Peer.Member != uint32(member) })
-	for number, l := range g.Lanes {
+	for s := range strands(g) {
+		l := s.whole
 		late := !onTime(env, l, g.config(env).StallAge) && (alone || l.Member != uint32(member))
-		if l.Committed < g.laneEnd(env, number) && !l.Paused && (l.Owner == 0 || late) {
+		if s.Committed < s.end(env) && !l.Paused && (l.Owner == 0 || late) {
 			return false
 		}
 	}
@@ -97,9 +104,13 @@ func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, ve
 		return refusal
 	}
 	moves, padding := g.surplus(env, s, request, verdicts)
-	member, surplus := wire.MemberID(s.Peer.Member), moves+padding
+	member, surplus, kept := wire.MemberID(s.Peer.Member), moves*len(g.topics), 0
+	var padded lane.Topics
+	for topic, own := range credited(g, request.Body.GetGroup().GetCommit(), verdicts) {
+		padded, surplus, kept = append(padded, topic), surplus+padding, kept+keptBytes(request, own)
+	}
 	if env.Room >= wire.Room_ROOM_RESERVE {
-		return g.chargeReserve(env, member, max(surplus, keptBytes(request, verdicts)))
+		return g.chargeReserve(env, member, max(surplus, kept))
 	}
 	accounted := surplus > 0 && env.sixthRules() && env.Accounts != nil && !g.own()
 	if accounted && g.crowdsOut(env, member) {
@@ -108,9 +119,11 @@ func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, ve
 	if !g.spend(env, member, surplus) {
 		return wire.Refuse(wire.Refusal_LIMIT, "the commit would add %d bytes to history that no event needs, and member %d is at its limit for those", surplus, member)
 	}
-	if accounted {
-		env.Accounts.Charge(wire.TopicID(g.Topic), member, uint64(surplus))
-		env.Accounts.Pad(wire.TopicID(g.Topic), uint64(padding))
+	for _, topic := range g.topics {
+		if own := padding * oneIf(padded.Has(topic)); accounted && moves+own > 0 {
+			env.Accounts.Charge(topic, member, uint64(moves+own))
+			env.Accounts.Pad(topic, uint64(own))
+		}
 	}
 	return g.chargeDues(env, member, request, verdicts)
 }
@@ -125,7 +138,7 @@ func (env Env) surplusDilution(member wire.MemberID) int {
 	return min(env.Cluster.Dilution(member), maxSurplusDilution)
 }
 
-// keptBytes is about what a commit adds to history.
+// keptBytes is about what a commit adds to a topic's history.
 func keptBytes(request *identity.Request, verdicts []*wire.LaneVerdict) (bytes int) {
 	for i, c := range request.Body.GetGroup().GetCommit().GetLanes() {
 		if credits(verdicts[i]) {
@@ -141,18 +154,21 @@ func keptBytes(request *identity.Request, verdicts []*wire.LaneVerdict) (bytes i
 	return bytes + proto.Size(request.Signed)
 }
 
-// surplus returns the bytes of the moves that a commit causes unasked, and those of its own that no event needs.
+// surplus returns the bytes of the moves that a commit causes unasked in each topic, and those of its own that no event needs.
 func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts []*wire.LaneVerdict) (moves, padding int) {
 	commit, witnesses := request.Body.GetGroup().GetCommit(), env.Cluster.Witnesses()
 	needed := 0
 	if env.fifthRules() {
 		needed = len(commit.Pace)
 	}
+	if e := commit.OpenEmission(); g.topics.Several() && e != nil {
+		needed += runBytes * len(e.ResultRuns())
+	}
 	for i, c := range commit.Lanes {
 		verdict := verdicts[i]
 		if verdict.Code == wire.LaneVerdict_ACCEPTED && c.Release {
 			needed += entryBytes
-			if g.Lanes[c.Lane].Moving == wire.Cause_CAUSE_NONE && !s.Leaving && !commit.Leaving {
+			if releases(g, commit, c) && g.Lanes[lane.NumberOf(c.Lane)].Moving == wire.Cause_CAUSE_NONE && !s.Leaving && !commit.Leaving {
 				moves += moveBytes
 			}
 		}

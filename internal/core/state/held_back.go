@@ -6,6 +6,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -88,7 +89,7 @@ func (m *Machine) letsDrain(c *identity.Cluster, b *batch.Batch, commit *identit
 		return false
 	}
 	e := commit.Body.GetGroup().GetCommit().OpenEmission()
-	if !m.heldBack.has(wire.TopicID(e.GetTopic())) || identity.OwnerOf(e.GetGroup()) != "" {
+	if !slices.ContainsFunc(emittingTopics(c, e), m.heldBack.has) || identity.OwnerOf(e.GetGroup()) != "" {
 		return false
 	}
 	r := &m.retention
@@ -107,6 +108,14 @@ func (m *Machine) letsDrain(c *identity.Cluster, b *batch.Batch, commit *identit
 		}
 	}
 	return true
+}
+
+// emittingTopics returns those of an emission's group. The group refuses one that names another.
+func emittingTopics(c *identity.Cluster, e *wire.Emission) lane.Topics {
+	if topics := lane.TopicsOf(c.Group(e.GetGroup())); topics.Several() {
+		return topics
+	}
+	return lane.Topics{wire.TopicID(e.GetTopic())}
 }
 
 // heldBackResult leaves the batch's sequence unused, so its producer sends it again.

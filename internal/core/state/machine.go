@@ -34,7 +34,7 @@ func New(genesis *identity.Cluster) *Machine {
 	return &Machine{
 		control:   control.New(genesis),
 		root:      genesis.ID,
-		lanes:     newLaneView(nil).withTopics(genesis.Config.GetTopics()),
+		lanes:     newLaneView(nil).withTopics(genesis, 0),
 		producers: newProducers(),
 		groups:    group.New(),
 	}
@@ -106,7 +106,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	out.Answers = m.executeRequests(env, d)
 
 	env.Before, env.Cluster = cluster, d.Cluster
-	m.lanes = m.lanes.withTopics(d.Cluster.Config.GetTopics())
+	m.lanes = m.lanes.withTopics(d.Cluster, d.Height)
 	changes := m.groups.EndBlock(env)
 	out.Workers, out.Records = changes.Workers, changes.Records
 	m.retention.count(d.Block, out)

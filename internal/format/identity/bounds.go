@@ -21,10 +21,19 @@ func BoundsOf(g *wire.Group) *wire.GroupBounds {
 	return bounds
 }
 
-func checkBounds(g *wire.Group, topic *wire.Topic) error {
+// openBounds is BoundsOf for an untrusted group.
+func openBounds(g *wire.Group) (*wire.GroupBounds, error) {
 	bounds := &wire.GroupBounds{}
 	if wire.DecodeAtMost(2*MaxLanes, g.Bounds, bounds) != nil || !bytes.Equal(wire.Encode(bounds), g.Bounds) {
-		return errors.New("its end and rejections are malformed")
+		return nil, errors.New("its end and rejections are malformed")
+	}
+	return bounds, nil
+}
+
+func checkBounds(g *wire.Group, topic *wire.Topic) error {
+	bounds, err := openBounds(g)
+	if err != nil {
+		return err
 	}
 	if len(bounds.Until) != 0 && !MayHaveHad(topic, len(bounds.Until)) {
 		return fmt.Errorf("it has %d end offsets for %d lanes", len(bounds.Until), topic.Lanes)

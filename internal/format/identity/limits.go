@@ -86,8 +86,13 @@ func (p Peer) Denial(kind Kind, name string) *wire.Refusal {
 }
 
 // TopicDenial is Denial for a topic's id.
-func (c *Cluster) TopicDenial(p Peer, topic wire.TopicID) *wire.Refusal {
-	return p.Denial(KindTopic, c.Topic(topic).GetName())
+func (c *Cluster) TopicDenial(p Peer, topics ...wire.TopicID) *wire.Refusal {
+	for _, topic := range topics {
+		if denial := p.Denial(KindTopic, c.Topic(topic).GetName()); denial != nil {
+			return denial
+		}
+	}
+	return nil
 }
 
 // HistoryDenial is Denial for a group's history. A certificate that names no group may see that of all its topics' groups.

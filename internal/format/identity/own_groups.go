@@ -71,8 +71,8 @@ func (c *Cluster) OwnRevisionOf(m wire.MemberID) (last uint64) {
 	return last
 }
 
-// setOwnGroups is for a configuration that nothing shares yet. It leaves out those whose topic
-// or right to read is gone, so that no own group can stand in the way of a vote.
+// setOwnGroups is for a configuration that nothing shares yet. It leaves out those whose topic or
+// right to read is gone, or whose topics are split apart, so that no own group can stand in the way of a vote.
 func (c *Cluster) setOwnGroups(revision uint64, groups []*wire.OwnGroup) {
 	groups = slices.DeleteFunc(slices.Clone(groups), func(g *wire.OwnGroup) bool {
 		return len(g.Group.GetMembers()) != 1 || c.checkGroup(g.Group) != nil
@@ -96,6 +96,9 @@ func (c *Cluster) ChangingOwn(m wire.MemberID, encoded []byte, height uint64) (*
 		return nil, wire.Refuse(wire.Refusal_INVALID, "the change of an own group is malformed")
 	}
 	g := change.Group
+	if c.Rules() < SeventhRules { // as earlier builds read it
+		g.MoreTopics = nil
+	}
 	old := c.OwnGroup(g.Name)
 	switch {
 	case OwnerOf(g.Name) != owner:
@@ -139,7 +142,7 @@ func (c *Cluster) checkQuota(m wire.MemberID, all []*wire.OwnGroup, adds bool) *
 	}
 	for _, own := range all {
 		if g := own.Group; g.Members[0] == uint32(m) {
-			groups, lanes, bytes = groups+1, lanes+int(c.Topic(wire.TopicID(g.Topic)).Lanes), bytes+proto.Size(g)
+			groups, lanes, bytes = groups+1, lanes+StrandsOf(c, g), bytes+proto.Size(g)
 		}
 	}
 	if quota == 0 {

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -29,16 +30,18 @@ func Admit(config *wire.Cluster, newcomer *wire.Member) error {
 				*list = append(*list, id)
 			}
 		}
+		var open lane.Topics
 		for _, t := range config.Topics {
 			if t.Private || IsParticipant(newcomer) && LeavesOut(config, t) {
 				continue
 			}
 			join(&t.Readers)
 			join(&t.Writers)
-			for _, g := range config.Groups {
-				if g.Topic == t.Id {
-					join(&g.Members)
-				}
+			open = append(open, wire.TopicID(t.Id))
+		}
+		for _, g := range config.Groups {
+			if !slices.ContainsFunc(lane.TopicsOf(g), func(topic wire.TopicID) bool { return !open.Has(topic) }) {
+				join(&g.Members)
 			}
 		}
 		if config.Members = append(config.Members, newcomer); IsParticipant(newcomer) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -40,24 +41,26 @@ func Split(config *wire.Cluster, t *wire.Topic, lanes int) error {
 
 // mostLanes returns how many a topic may have, and the limit that allows no more.
 func mostLanes(config *wire.Cluster, t *wire.Topic) (most int, limit string) {
-	ofTopics, ofGroups, groups := 0, 0, 0
+	ofTopics, ofGroups, groups, widest := 0, 0, 0, 1
 	for _, other := range config.Topics {
 		if other != t {
 			ofTopics += int(other.Lanes)
 		}
 	}
 	for _, g := range config.Groups {
-		if g.Topic == t.Id {
-			groups++
+		if topics := lane.TopicsOf(g); topics.Has(wire.TopicID(t.Id)) {
+			groups, widest = groups+len(topics), max(widest, len(topics))
 		} else {
-			ofGroups += int(config.Topics[g.Topic-1].Lanes)
+			ofGroups += len(topics) * int(config.Topics[g.Topic-1].Lanes)
 		}
 	}
-	switch most = min(MaxLanes, MaxTotalLanes-ofTopics); {
+	switch most = min(MaxLanes/widest, MaxTotalLanes-ofTopics); {
 	case groups*most > MaxTotalLanes-ofGroups:
 		return (MaxTotalLanes - ofGroups) / max(groups, 1), fmt.Sprintf("all groups together have at most %d", MaxTotalLanes)
-	case most < MaxLanes:
+	case most < MaxLanes/widest:
 		return most, fmt.Sprintf("all topics together have at most %d", MaxTotalLanes)
+	case widest > 1:
+		return most, fmt.Sprintf("the topics of one group together have at most %d", MaxLanes)
 	}
 	return most, fmt.Sprintf("a topic has at most %d", MaxLanes)
 }

@@ -107,6 +107,12 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 			g.Paused, g.Bounds, g.MayStall = nil, nil, 0
 		}
 	}
+	if r < SeventhRules && slices.ContainsFunc(config.GetGroups(), func(g *wire.Group) bool { return len(g.MoreTopics) > 0 }) {
+		config = proto.CloneOf(config)
+		for _, g := range config.Groups {
+			g.MoreTopics = nil
+		}
+	}
 	return config
 }
 

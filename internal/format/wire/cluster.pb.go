@@ -920,6 +920,7 @@ func (x *Topic) GetArchiveAge() int64 {
 type Split struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ends          []uint64               `protobuf:"varint,1,rep,packed,name=ends,proto3" json:"ends,omitempty"` // of all the lanes that it had until then
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`    // of its block, from the seventh rules
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +962,13 @@ func (x *Split) GetEnds() []uint64 {
 	return nil
 }
 
+func (x *Split) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 type Group struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -975,8 +983,11 @@ type Group struct {
 	Paused          []byte                 `protobuf:"bytes,12,opt,name=paused,proto3" json:"paused,omitempty"`                           // from the fifth rules: a lane.Set, by vote
 	Bounds          []byte                 `protobuf:"bytes,15,opt,name=bounds,proto3" json:"bounds,omitempty"`                           // likewise: an encoded GroupBounds
 	MayStall        uint32                 `protobuf:"varint,16,opt,name=may_stall,json=mayStall,proto3" json:"may_stall,omitempty"`      // likewise: how many of its members may be hostile, or 0 for f and all its participants
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From the seventh rules, the ids of the topics that follow its first, as varints. Its start and
+	// its end then have all the lanes of one topic, and then as many of the next.
+	MoreTopics    []byte `protobuf:"bytes,20,opt,name=more_topics,json=moreTopics,proto3" json:"more_topics,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -1091,6 +1102,13 @@ func (x *Group) GetMayStall() uint32 {
 		return x.MayStall
 	}
 	return 0
+}
+
+func (x *Group) GetMoreTopics() []byte {
+	if x != nil {
+		return x.MoreTopics
+	}
+	return nil
 }
 
 type Settings struct {
@@ -1458,9 +1476,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\adeleted\x18\x10 \x01(\bR\adeleted\x12\x1a\n" +
 	"\barchives\x18\x11 \x01(\fR\barchives\x12\x1f\n" +
 	"\varchive_age\x18\x12 \x01(\x03R\n" +
-	"archiveAge\"\x1b\n" +
+	"archiveAge\"3\n" +
 	"\x05Split\x12\x12\n" +
-	"\x04ends\x18\x01 \x03(\x04R\x04ends\"\xea\x02\n" +
+	"\x04ends\x18\x01 \x03(\x04R\x04ends\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"\x8b\x03\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x18\n" +
@@ -1474,7 +1493,9 @@ const file_cluster_proto_rawDesc = "" +
 	"allowSkips\x12\x16\n" +
 	"\x06paused\x18\f \x01(\fR\x06paused\x12\x16\n" +
 	"\x06bounds\x18\x0f \x01(\fR\x06bounds\x12\x1b\n" +
-	"\tmay_stall\x18\x10 \x01(\rR\bmayStall\"\xfb\x02\n" +
+	"\tmay_stall\x18\x10 \x01(\rR\bmayStall\x12\x1f\n" +
+	"\vmore_topics\x18\x14 \x01(\fR\n" +
+	"moreTopics\"\xfb\x02\n" +
 	"\bSettings\x12#\n" +
 	"\rretention_age\x18\x01 \x01(\x03R\fretentionAge\x12'\n" +
 	"\x0fretention_bytes\x18\x02 \x01(\x04R\x0eretentionBytes\x12)\n" +

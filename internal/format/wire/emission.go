@@ -1,5 +1,7 @@
 package wire
 
+import "slices"
+
 // OpenEmission returns nil if the commit has none that can be read.
 func (c *Commit) OpenEmission() *Emission {
 	e := &Emission{}
@@ -7,4 +9,28 @@ func (c *Commit) OpenEmission() *Emission {
 		return nil
 	}
 	return e
+}
+
+// Run is some consecutive results, and the index of the commit's lane that they came of.
+type Run struct{ Lane, Results uint64 }
+
+// ResultRuns accounts for a batch's events in order. It returns nil if an untrusted emission's runs do not add up to its counts.
+func (e *Emission) ResultRuns() (runs []Run) {
+	if len(e.GetMoreTopics()) == 0 {
+		for i, count := range e.GetResults() {
+			runs = append(runs, Run{uint64(i), uint64(count)})
+		}
+		return runs
+	}
+	left := slices.Clone(e.Results)
+	for pair := range slices.Chunk(UnpackIDs(e.Runs), 2) {
+		if len(pair) < 2 || pair[0] >= uint64(len(left)) || pair[1] == 0 || pair[1] > uint64(left[pair[0]]) {
+			return nil
+		}
+		runs, left[pair[0]] = append(runs, Run{pair[0], pair[1]}), left[pair[0]]-uint32(pair[1])
+	}
+	if slices.ContainsFunc(left, func(count uint32) bool { return count > 0 }) {
+		return nil
+	}
+	return runs
 }

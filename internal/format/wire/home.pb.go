@@ -26,7 +26,7 @@ type HomeWant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Worker        uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Topic         uint32                 `protobuf:"varint,2,opt,name=topic,proto3" json:"topic,omitempty"`
-	Lanes         []uint32               `protobuf:"varint,3,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
+	Lanes         []uint32               `protobuf:"varint,3,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`                          // strands
 	FarBehind     []uint32               `protobuf:"varint,4,rep,packed,name=far_behind,json=farBehind,proto3" json:"far_behind,omitempty"` // those of them that need no rows, in order
 	Debts         *Debts                 `protobuf:"bytes,8,opt,name=debts,proto3" json:"debts,omitempty"`                                  // from version 7 of the rules, with no worker: all that the home owes now
 	unknownFields protoimpl.UnknownFields
@@ -524,6 +524,7 @@ type LiveWorker struct {
 	Assignment    *Assignment            `protobuf:"bytes,4,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	Topic         uint32                 `protobuf:"varint,5,opt,name=topic,proto3" json:"topic,omitempty"`
 	Copies        Copies                 `protobuf:"varint,6,opt,name=copies,proto3,enum=tallylog.Copies" json:"copies,omitempty"`
+	MoreTopics    []byte                 `protobuf:"bytes,7,opt,name=more_topics,json=moreTopics,proto3" json:"more_topics,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +599,13 @@ func (x *LiveWorker) GetCopies() Copies {
 		return x.Copies
 	}
 	return Copies_COPIES_FULL
+}
+
+func (x *LiveWorker) GetMoreTopics() []byte {
+	if x != nil {
+		return x.MoreTopics
+	}
+	return nil
 }
 
 // RowsCall is a home's call for old rows. A RowsReply answers it before the next is made.
@@ -1105,7 +1113,7 @@ const file_home_proto_rawDesc = "" +
 	"\x06starts\x18\x04 \x03(\x04R\x06starts\"U\n" +
 	"\rWorkerChanges\x12.\n" +
 	"\achanged\x18\x01 \x03(\v2\x14.tallylog.LiveWorkerR\achanged\x12\x14\n" +
-	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xc2\x01\n" +
+	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xe3\x01\n" +
 	"\n" +
 	"LiveWorker\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
@@ -1115,7 +1123,9 @@ const file_home_proto_rawDesc = "" +
 	"assignment\x18\x04 \x01(\v2\x14.tallylog.AssignmentR\n" +
 	"assignment\x12\x14\n" +
 	"\x05topic\x18\x05 \x01(\rR\x05topic\x12(\n" +
-	"\x06copies\x18\x06 \x01(\x0e2\x10.tallylog.CopiesR\x06copies\"1\n" +
+	"\x06copies\x18\x06 \x01(\x0e2\x10.tallylog.CopiesR\x06copies\x12\x1f\n" +
+	"\vmore_topics\x18\a \x01(\fR\n" +
+	"moreTopics\"1\n" +
 	"\bRowsCall\x12%\n" +
 	"\x04asks\x18\x01 \x03(\v2\x11.tallylog.RowsAskR\x04asks\"\x94\x01\n" +
 	"\aRowsAsk\x12\x14\n" +

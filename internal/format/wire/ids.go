@@ -77,7 +77,7 @@ func (p *PerMember[T]) All() iter.Seq2[MemberID, *T] {
 	}
 }
 
-// PackIDs returns workers' ids in the form of Silence.Unheard.
+// PackIDs returns numbers as varints, which is the form of Silence.Unheard.
 func PackIDs(ids ...uint64) (packed []byte) {
 	for _, id := range ids {
 		packed = binary.AppendUvarint(packed, id)
@@ -86,8 +86,11 @@ func PackIDs(ids ...uint64) (packed []byte) {
 }
 
 // UnheardIDs lists the unheard workers, as far as they are well formed.
-func (s *Silence) UnheardIDs() (ids []uint64) {
-	for rest := s.GetUnheard(); ; {
+func (s *Silence) UnheardIDs() []uint64 { return UnpackIDs(s.GetUnheard()) }
+
+// UnpackIDs undoes PackIDs, as far as untrusted bytes are well formed.
+func UnpackIDs(packed []byte) (ids []uint64) {
+	for rest := packed; ; {
 		id, size := binary.Uvarint(rest)
 		if size <= 0 {
 			return ids

@@ -53,7 +53,7 @@ func (r *retentionLog) noteHolding(o *state.Outcome) {
 			continue
 		}
 		if holding = append(holding, g.Name); !slices.Contains(r.holding, g.Name) {
-			topic := o.Cluster.Topic(wire.TopicID(o.Cluster.Group(g.Name).GetTopic()))
+			topic := o.Cluster.Topic(g.Holds[0])
 			r.log.Warn("a topic keeps expired events, because a group has not committed them", "topic", topic.GetName(), "group", g.Name)
 		}
 	}
