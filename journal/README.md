@@ -62,6 +62,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [kafka-users-and-groups](decisions/kafka-users-and-groups.md) | An unknown group is the member's own, and each user has a profile |
 | [exactly-once](decisions/exactly-once.md) | A commit rides in the batch of its results |
 | [splits](decisions/splits.md) | A split's new lanes wait for their parents |
+| [several-topics](decisions/several-topics.md) | One table of lanes serves several topics, whose events go in the order of blocks |
 | [cuts-and-poison](decisions/cuts-and-poison.md) | A grant stops at a group's end, or before an event that a vote rejected |
 | **Disks** | |
 | [disk-layout](decisions/disk-layout.md) | Payloads go into recycled segments, and the index into chapters |
