@@ -18,7 +18,7 @@ func TestOnlyAGroupThatIsLateBesideAnotherEarnsByTheDelayOfNewEvents(t *testing.
 		{"b", true, true, false, mostGain}, {"a", true, true, false, mostGain}, {"a", false, false, false, fullGain},
 	} {
 		r := newRig(t, Config{Delay: func() time.Duration { return 20 * ms }})
-		f := &Feed{cfg: r.feed.cfg, lateGain: 1}
+		f := &Feed{cfg: r.feed.cfg, lateGain: 1, catchingUp: map[string]time.Time{}}
 		f.leeway.Pressed, f.leeway.Strained = c.pressed, c.strained
 		owner := func(group string, member wire.MemberID) *subscription {
 			s := &subscription{lane: lane.ID{Topic: 1}, allowance: allowance{from: 1}}
@@ -38,5 +38,32 @@ func TestOnlyAGroupThatIsLateBesideAnotherEarnsByTheDelayOfNewEvents(t *testing.
 		if late.gain() != c.gain {
 			t.Errorf("%+v: it earns %v times what is appended", c, late.gain())
 		}
+	}
+}
+
+func TestTheLastLanesOfAGroupThatWasLateEarnWhatTheOthersNoLongerTakeButNotForEver(t *testing.T) {
+	r := newRig(t, Config{Delay: func() time.Duration { return 20 * ms }})
+	f := &Feed{cfg: r.feed.cfg, lateGain: 1, catchingUp: map[string]time.Time{}}
+	var owners []*subscription
+	for member := range wire.MemberID(3) {
+		s := &subscription{lane: lane.ID{Topic: 1}, allowance: allowance{from: 1}}
+		s.consumer = &consumer{feed: f, member: member, hello: &wire.FeedHello{Group: "a"}, owned: []*wire.Grant{{}}, subscriptions: map[uint32]*subscription{0: s}}
+		f.consumers, owners = append(f.consumers, s.consumer), append(owners, s)
+	}
+	gainAfter := func(d time.Duration, level ...*subscription) float64 {
+		for range d / statusPeriod {
+			r.append(10, make([]uint32, 100)...)
+			r.RunFor(statusPeriod)
+			f.block = r.feed.block
+			for _, s := range level {
+				s.next = f.block.Lanes.End(s.lane)
+			}
+			f.surveyBacklogs()
+		}
+		return owners[0].gain()
+	}
+	whole, last, stuck := gainAfter(4*time.Second), gainAfter(time.Second, owners[1:]...), gainAfter(stragglersFor, owners[1:]...)
+	if whole != mostGain || last+2 != 3*mostGain || stuck != fullGain {
+		t.Errorf("a lane earned %v times its load with all late, %v as the last, and then %v", whole, last, stuck)
 	}
 }

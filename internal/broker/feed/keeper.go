@@ -27,10 +27,12 @@ func (k Keeper) Survey(s *spoollink.Survey, done func(spoollink.Holdings)) {
 			done(spoollink.Holdings{})
 			return
 		}
-		f.silence = silence{}
+		f.silence, f.firstSurveyBy = silence{}, time.Time{}
 		f.spool.Need(s.Needs)
-		held := spoollink.Holdings{Capacity: f.spool.Capacity(), Room: f.spool.Room(), Lanes: make([]spoollink.Holding, len(s.Late))}
+		held := spoollink.Holdings{Capacity: f.spool.Capacity(), Room: f.spool.Room(), Memory: f.cfg.Spool.Memory, Lanes: make([]spoollink.Holding, len(s.Late))}
+		clear(f.sweptBelow)
 		for i, id := range s.Late {
+			f.sweptBelow.Set(id, s.SweptBelow[i])
 			held.Lanes[i] = k.holding(id)
 		}
 		done(held)
@@ -61,7 +63,7 @@ func (f *Feed) tendUnsurveyed() {
 }
 
 func (k Keeper) holding(id lane.ID) spoollink.Holding {
-	h := spoollink.Holding{Ranges: slices.Clone(k.f.spool.Held(id)), End: k.f.block.Lanes.End(id)}
+	h := spoollink.Holding{Ranges: slices.Clone(k.f.spool.Held(id)), End: k.f.block.Lanes.End(id), Shed: k.f.spool.Shed(id)}
 	if w := k.f.watchers.Get(id); w != nil {
 		for _, run := range w.runs {
 			h.Ranges = h.With(lane.Range{From: run.from, To: run.to})
@@ -70,7 +72,7 @@ func (k Keeper) holding(id lane.ID) spoollink.Holding {
 			h.Ranges = h.With(lane.Range{From: g.From, To: g.To})
 		}
 		for _, s := range w.owners {
-			if s.earns() && s.behind() && k.f.spool.Needs(id, s.next) {
+			if s.isSweptFor() {
 				h.Owners = append(h.Owners, s.next)
 			}
 		}
@@ -78,10 +80,24 @@ func (k Keeper) holding(id lane.ID) spoollink.Holding {
 	return h
 }
 
+// sentBelow is that of spool.Config.
+func (f *Feed) sentBelow(id lane.ID) (offset uint64) {
+	if w := f.watchers.Get(id); w != nil {
+		found := false
+		for _, s := range w.owners {
+			if s.isSweptFor() && (!found || s.next < offset) {
+				offset, found = s.next, true
+			}
+		}
+	}
+	return offset
+}
+
 // Refill implements spoollink.Keeper.
 func (k Keeper) Refill(s *spoollink.Step, done func(kept bool)) {
 	f := k.f
 	f.cfg.Loop.Post(func() {
+		f.sweptAt.Store(f.cfg.Loop.Now().UnixNano())
 		var lacking []payloads.Stretch
 		for _, one := range s.Stretches {
 			// An owner that could not wait may have read it already.
@@ -100,6 +116,11 @@ func (k Keeper) Refill(s *spoollink.Step, done func(kept bool)) {
 			}
 		})
 	})
+}
+
+// Sweeping reports whether the sweep has lately had the disks read for it.
+func (k Keeper) Sweeping() bool {
+	return k.f.cfg.Loop.Now().Sub(time.Unix(0, k.f.sweptAt.Load())) < sweepPatience
 }
 
 type refill struct {
@@ -122,8 +143,10 @@ func (k Keeper) finish(r *refill) {
 			failed++
 		}
 	}
-	for i, one := range r.step.Stretches {
-		f.noteSwept(one.Lane, one.Range().To, r.step.More[i])
+	for _, one := range r.step.Stretches {
+		if w := f.watchers.Get(one.Lane); w != nil {
+			w.wakeBelow(one.Range().To, sendSoon)
+		}
 	}
 	f.spool.Settled(func() { r.done(2*failed <= len(r.runs)) })
 }

@@ -19,19 +19,19 @@ var firstLane = lane.ID{Topic: identitytest.TopicID}
 
 // survey says that a group needs the first lane from an offset on.
 func (r *rig) survey(from uint64) (held spoollink.Holdings) {
-	s := &spoollink.Survey{Stamp: r.feed.stamp, Needs: lane.Table[uint64]{firstLane.Topic: {from}}, Late: []lane.ID{firstLane}}
+	s := &spoollink.Survey{Stamp: r.feed.stamp, Needs: lane.Table[uint64]{firstLane.Topic: {from}}, Late: []lane.ID{firstLane}, SweptBelow: []uint64{r.sweptBelow}}
 	r.feed.Keeper().Survey(s, func(h spoollink.Holdings) { held = h })
 	r.RunFor(ms)
 	return held
 }
 
-func (r *rig) step(from, to int, more bool) *spoollink.Step {
+func (r *rig) step(from, to int) *spoollink.Step {
 	whole := lane.Run{Entries: r.truth[0]}
 	one := payloads.Stretch{Lane: firstLane, Before: whole.Head(from)}
 	for _, e := range whole.Entries[from:to] {
 		one.Rows = append(one.Rows, payloads.Row{Origin: e.Origin, Chain: e.Chain, Local: slices.Clone(e.Event)})
 	}
-	return &spoollink.Step{Stamp: r.feed.stamp, Stretches: []payloads.Stretch{one}, More: []bool{more}}
+	return &spoollink.Step{Stamp: r.feed.stamp, Stretches: []payloads.Stretch{one}}
 }
 
 func (r *rig) refill(s *spoollink.Step) (kept bool) {
@@ -67,20 +67,20 @@ func TestUncommittedEventsGoFromTheCacheToTheSpoolAndStayUntilTheyAreCommitted(t
 
 func TestAStepWithFalseBytesOrOfAnotherHistoryIsNotKept(t *testing.T) {
 	r := lateRig(t)
-	damaged, foreign := r.step(0, 10, false), r.step(0, 10, false)
+	damaged, foreign := r.step(0, 10), r.step(0, 10)
 	damaged.Stretches[0].Rows[0].Local[50] ^= 1
 	foreign.Term++
 	if r.refill(damaged) || r.refill(foreign) || len(r.survey(0).Lanes[0].Ranges) > 0 {
 		t.Errorf("the feed has %v", r.survey(0).Lanes[0].Ranges)
 	}
-	if !r.refill(r.step(0, 10, false)) || !slices.Equal(r.survey(0).Lanes[0].Ranges, lane.Ranges{{From: 0, To: 10}}) {
+	if !r.refill(r.step(0, 10)) || !slices.Equal(r.survey(0).Lanes[0].Ranges, lane.Ranges{{From: 0, To: 10}}) {
 		t.Errorf("after a true step, it has %v", r.survey(0).Lanes[0].Ranges)
 	}
 }
 
 func TestARecoveryEmptiesTheSpoolAndNoSiblingOfAnotherHistoryIsAnswered(t *testing.T) {
 	r := lateRig(t)
-	r.refill(r.step(0, 10, false))
+	r.refill(r.step(0, 10))
 	r.append(100, 0)
 	found := func(stamp spoollink.Stamp) (bytes int) {
 		asks := []spool.Ask{{Lane: firstLane, Range: lane.Range{To: 10}}, {Lane: firstLane, Range: lane.Range{From: 10, To: 11}}}
@@ -102,13 +102,14 @@ func TestARecoveryEmptiesTheSpoolAndNoSiblingOfAnotherHistoryIsAnswered(t *testi
 
 func TestAnOwnerWaitsForWhatTheSweepHasPromisedButNotForEver(t *testing.T) {
 	r := lateRig(t)
-	p := r.worker()
-	p.subscribe(1, 0)
-	reads := r.reads
-	r.refill(r.step(0, 3, true))
+	r.sweptBelow = 10
+	r.survey(0)
+	p, reads := r.worker(), r.reads
 	p.subscribe(plenty, 0)
 	r.RunFor(time.Second)
-	if r.refill(r.step(3, 6, true)); r.reads > reads || p.lastPart().GetEnd() != 6 {
+	r.refill(r.step(0, 3))
+	r.RunFor(time.Second)
+	if r.refill(r.step(3, 6)); r.reads > reads || p.lastPart().GetEnd() != 6 {
 		t.Errorf("the lane was sent up to %d, with %d reads of bundles", p.lastPart().GetEnd(), r.reads-reads)
 	}
 	if r.RunFor(sweepPatience + 2*statusPeriod); p.lastPart().GetEnd() != 10 {
@@ -116,10 +117,22 @@ func TestAnOwnerWaitsForWhatTheSweepHasPromisedButNotForEver(t *testing.T) {
 	}
 }
 
+func TestAnOwnerThatIsFarBehindWaitsForTheFirstSurveyButNotForEver(t *testing.T) {
+	r := newRig(t, Config{CacheBytes: 1})
+	r.append(100, make([]uint32, 2*farEvents)...)
+	p := r.worker()
+	if p.subscribe(plenty, 0); r.reads > 0 {
+		t.Errorf("it read %d events from their bundles at once", r.reads)
+	}
+	if r.RunFor(3 * statusPeriod); p.lastPart().GetEnd() != 2*farEvents {
+		t.Errorf("with no survey, it was sent up to %d", p.lastPart().GetEnd())
+	}
+}
+
 // A voter of the sixth release sends its stores blocks, and no survey.
 func TestASpoolIsEmptiedIfBlocksComeWithNoSurveyButOutlastsAnOutage(t *testing.T) {
 	r := lateRig(t)
-	r.refill(r.step(0, 10, false))
+	r.refill(r.step(0, 10))
 	play := func(span time.Duration, surveyed bool) (memory int64) {
 		for range span / statusPeriod {
 			if r.append(100, 0); surveyed {

@@ -1,8 +1,6 @@
 package feed
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/link/homelink"
@@ -14,7 +12,7 @@ import (
 const (
 	// holeLasts is how long siblings are taken to lack what they have said that they lack.
 	holeLasts = time.Second
-	// sweepPatience is how long an owner waits for events that the sweep has promised.
+	// sweepPatience is how long an owner waits for the sweep to bring anything.
 	sweepPatience = 2 * time.Second
 )
 
@@ -22,6 +20,9 @@ const (
 type hole struct {
 	end   uint64
 	found time.Time
+	// awaited is set while its owner waits for the sweep, which gets ten times as much from the disks as its own reads would.
+	awaited bool
+	since   time.Time // when it last had events from a spool, or began to wait
 }
 
 // readSpooled looks for the next events in this feed's spool and then in its siblings'. These reads take no trip,
@@ -32,15 +33,22 @@ func (s *subscription) readSpooled() {
 	if s.portion.small {
 		ask.FirstBytes = homelink.SmallEvent
 	}
-	s.readAt = f.cfg.Loop.Now()
+	if s.readAt = f.cfg.Loop.Now(); s.hole.since.IsZero() {
+		s.hole.since = s.readAt
+	}
 	end := func(p spool.Piece, count *traffic) {
 		run, err := p.Run(s.lane)
 		if p.Next == ask.From && err == nil && stamp == f.stamp {
 			count.add(&run)
+			s.hole.since = f.cfg.Loop.Now()
 			s.finishRead(&run, nil)
 			return
 		}
 		s.hole.end = p.Next
+		if s.hole.awaited = s.expectsSweep() && s.readAt.Sub(s.hole.since) < sweepPatience; s.hole.awaited {
+			s.finishRead(&lane.Run{}, nil)
+			return
+		}
 		s.queueStored()
 		f.startQueuedReads()
 	}
@@ -59,38 +67,31 @@ func (s *subscription) readSpooled() {
 	})
 }
 
-// promise is the sweep's word that it will bring a lane's events from an offset on. An owner that read
-// those itself would take the disks from the sweep, which gets ten times as much from them.
-type promise struct {
-	from uint64 // or 0 for none
-	made time.Time
+// isSweptFor reports whether the sweep is told of the subscription.
+func (s *subscription) isSweptFor() bool {
+	return s.earns() && s.behind() && s.consumer.feed.spool.Needs(s.lane, s.next)
 }
 
-// noteSwept wakes whoever waited for a step, even if that has failed.
-func (f *Feed) noteSwept(id lane.ID, to uint64, more bool) {
-	w := f.watchers.Get(id)
-	if w == nil {
-		return
+// expectsSweep reports whether the sweep will bring its next event. After a start, that is likely until the first survey tells.
+func (s *subscription) expectsSweep() bool {
+	f := s.consumer.feed
+	if f.cfg.Loop.Now().Before(f.firstSurveyBy) {
+		return s.earns() && s.next+farEvents < f.block.Lanes.End(s.lane)
 	}
-	w.wakeBelow(max(to, w.promise.from+1), sendSoon)
-	if w.promise = (promise{}); more {
-		w.promise = promise{to, f.cfg.Loop.Now()}
-	}
+	return s.isSweptFor() && s.next < f.sweptBelow.Get(s.lane)
 }
 
 func (s *subscription) awaitsSweep() bool {
-	from := s.watchers.promise.from
-	return from != 0 && from == s.next && s.consumer.feed.spool.Held(s.lane).Next(from) != from
+	return s.hole.awaited && s.next < s.hole.end && s.expectsSweep() && s.consumer.feed.spool.Held(s.lane).Next(s.next) != s.next
 }
 
-// endPromises is for those that the sweep has not kept.
-func (f *Feed) endPromises() {
-	now := f.cfg.Loop.Now()
-	for _, topic := range slices.Sorted(maps.Keys(f.watchers)) {
-		for _, w := range f.watchers[topic] {
-			if w != nil && w.promise.from != 0 && now.Sub(w.promise.made) >= sweepPatience {
-				w.wakeBelow(w.promise.from+1, sendSoon)
-				w.promise = promise{}
+// lookAgain is for lanes that the sweep has brought nothing here of late. It may have stopped, or dealt them to a sibling.
+func (c *consumer) lookAgain() {
+	now := c.feed.cfg.Loop.Now()
+	for _, grant := range c.owned {
+		if s := c.subscriptions[grant.Lane]; s != nil && s.hole.awaited && now.Sub(s.hole.since) >= statusPeriod {
+			if s.hole.awaited, s.hole.found = false, (time.Time{}); s.wake() {
+				c.flushSoon()
 			}
 		}
 	}

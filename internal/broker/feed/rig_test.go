@@ -29,12 +29,13 @@ const (
 // rig is one feed on a simulated host, given the blocks of a real state machine.
 type rig struct {
 	*simhost.World
-	t     testing.TB
-	keys  *identitytest.Keys
-	log   *statetest.Log
-	feed  *Feed
-	truth map[uint32][]lane.Entry
-	reads int
+	t          testing.TB
+	keys       *identitytest.Keys
+	log        *statetest.Log
+	feed       *Feed
+	truth      map[uint32][]lane.Entry
+	reads      int
+	sweptBelow uint64 // what its surveys say
 	// fullReads makes ReadLane return as much as it is asked for.
 	fullReads bool
 	readTime  time.Duration // if set, what each read takes

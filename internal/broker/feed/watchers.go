@@ -53,7 +53,7 @@ func (s *subscription) setOwner(owner bool) {
 		return
 	}
 	w, f := s.watchers, s.consumer.feed
-	if s.owner = owner; !owner {
+	if s.owner, s.hole = owner, (hole{}); !owner {
 		w.owners = slices.DeleteFunc(w.owners, func(other *subscription) bool { return other == s })
 		return
 	}

@@ -15,6 +15,8 @@ const (
 	minRest, maxRest = 10 * time.Second, time.Hour
 	// Writes never call for more than one pass in this time.
 	minPass = time.Minute
+	// The scrub leaves the disk to a sweep for so long, and earns that time back while there is none.
+	maxPause = 30 * time.Second
 )
 
 // scrubbed is a voter's folder or a store's.
@@ -26,14 +28,16 @@ type scrubbed interface {
 // scrubber paces the scrub of one folder. It owes a quarter more than is written, so that a pass takes less
 // time than history is kept. It pays that off while no new event is held up, and rests only if it owes nothing.
 type scrubber struct {
-	loop    loop.Loop
-	folder  scrubbed
-	delayed func() bool
-	fatal   func(error)
+	loop     loop.Loop
+	folder   scrubbed
+	delayed  func() bool
+	sweeping func() bool // or nil
+	fatal    func(error)
 
-	rest  time.Time
-	took  time.Duration // in this pass
-	again bool          // no rest follows this pass
+	paused time.Duration
+	rest   time.Time
+	took   time.Duration // in this pass
+	again  bool          // no rest follows this pass
 
 	owed, written int64
 	counted       time.Time
@@ -45,20 +49,24 @@ func (s *scrubber) startOver() {
 }
 
 // KeepScrubbing checks a store's folder for as long as l runs. Call it on l.
-func KeepScrubbing(l loop.Loop, folder scrubbed, delayed func() bool, fatal func(error)) {
-	s := &scrubber{loop: l, folder: folder, delayed: delayed, fatal: fatal}
+func KeepScrubbing(l loop.Loop, folder scrubbed, delayed, sweeping func() bool, fatal func(error)) {
+	s := &scrubber{loop: l, folder: folder, delayed: delayed, sweeping: sweeping, fatal: fatal}
 	var next *loop.Alarm
 	next = loop.NewAlarm(l, func() { s.step(next, idlePeriod) })
 	next.Within(keepPeriod)
 }
 
-// budget returns the bytes to check now, which are none during a rest.
+// budget returns the bytes to check now, which are none during a rest or a pause.
 func (s *scrubber) budget() int64 {
 	now, u := s.loop.Now(), s.folder.Usage()
 	most := float64(u.Bundles) * min(now.Sub(s.counted), minPass).Seconds() / minPass.Seconds()
 	s.owed = min(s.owed+min((u.Written-s.written)/4*5, int64(most)), u.Bundles)
-	s.written, s.counted = u.Written, now
-	if s.owed < minScrubStep && now.Before(s.rest) {
+	passed, sweeping := min(now.Sub(s.counted), idlePeriod), s.sweeping != nil && s.sweeping()
+	if s.written, s.counted = u.Written, now; !sweeping {
+		passed = -passed
+	}
+	s.paused = min(max(s.paused+passed, 0), maxPause)
+	if sweeping && s.paused < maxPause || s.owed < minScrubStep && now.Before(s.rest) {
 		return 0
 	}
 	budget := int64(minScrubStep)

@@ -29,7 +29,7 @@ func TestTheScrubKeepsUpWithWritesAndGivesWayToLateEvents(t *testing.T) {
 	for _, rate := range []int64{5 << 20, 70 << 20, 400 << 20} {
 		const kept = 600
 		f, delayed := &filling{world: simhost.New(1), rate: rate, kept: kept}, true
-		KeepScrubbing(f.world.Machine("store:1").Start(nil, nil).Loop, f, func() bool { return delayed }, func(err error) { t.Fatal(err) })
+		KeepScrubbing(f.world.Machine("store:1").Start(nil, nil).Loop, f, func() bool { return delayed }, nil, func(err error) { t.Fatal(err) })
 		f.world.RunFor(100 * time.Second)
 		if steps := f.all / minScrubStep; steps < 990 || steps > 1000 {
 			t.Errorf("at %d bytes a second, it checked %d beside late events", rate, f.all)
@@ -38,5 +38,16 @@ func TestTheScrubKeepsUpWithWritesAndGivesWayToLateEvents(t *testing.T) {
 		if f.world.RunFor((kept - 100) * time.Second); f.all < rate*kept {
 			t.Errorf("it checked %d bytes while %d were written", f.all, rate*kept)
 		}
+	}
+}
+
+func TestTheScrubLeavesTheDiskToASweepButNotForEver(t *testing.T) {
+	f := &filling{world: simhost.New(1), rate: 70 << 20, kept: 600}
+	KeepScrubbing(f.world.Machine("store:1").Start(nil, nil).Loop, f, func() bool { return false }, func() bool { return true }, func(err error) { t.Fatal(err) })
+	if f.world.RunFor(maxPause - time.Second); f.all > 0 {
+		t.Errorf("it checked %d bytes during a sweep", f.all)
+	}
+	if f.world.RunFor(time.Duration(f.kept)*time.Second - maxPause); f.all < f.rate*f.kept {
+		t.Errorf("beside an endless one, it checked %d bytes while %d were written", f.all, f.rate*f.kept)
 	}
 }

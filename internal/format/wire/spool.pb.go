@@ -138,8 +138,9 @@ func (x *SweepOrder) GetStep() *SweepStep {
 // SweepSurvey says what a spool is to keep, and asks what it has.
 type SweepSurvey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Needs         []*TopicNeeds          `protobuf:"bytes,1,rep,name=needs,proto3" json:"needs,omitempty"` // of the topics that a voted group reads
-	Late          *LaneList              `protobuf:"bytes,2,opt,name=late,proto3" json:"late,omitempty"`   // the lanes to answer for
+	Needs         []*TopicNeeds          `protobuf:"bytes,1,rep,name=needs,proto3" json:"needs,omitempty"`                                     // of the topics that a voted group reads
+	Late          *LaneList              `protobuf:"bytes,2,opt,name=late,proto3" json:"late,omitempty"`                                       // the lanes to answer for
+	SweptBelow    []uint64               `protobuf:"varint,3,rep,packed,name=swept_below,json=sweptBelow,proto3" json:"swept_below,omitempty"` // for each, the offset below which the sweep brings what an owner lacks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +185,13 @@ func (x *SweepSurvey) GetNeeds() []*TopicNeeds {
 func (x *SweepSurvey) GetLate() *LaneList {
 	if x != nil {
 		return x.Late
+	}
+	return nil
+}
+
+func (x *SweepSurvey) GetSweptBelow() []uint64 {
+	if x != nil {
+		return x.SweptBelow
 	}
 	return nil
 }
@@ -326,7 +334,6 @@ type SweptRun struct {
 	Rows          uint32                 `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
 	Before        []byte                 `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"` // the running hash ahead of the first row
 	After         []byte                 `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`   // and behind the last, which checks them all
-	More          bool                   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`    // the lane's next events will follow
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,13 +410,6 @@ func (x *SweptRun) GetAfter() []byte {
 	return nil
 }
 
-func (x *SweptRun) GetMore() bool {
-	if x != nil {
-		return x.More
-	}
-	return false
-}
-
 // SweepAnswer has holdings if it answers the oldest unanswered survey, and otherwise ends a step.
 type SweepAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -476,6 +476,7 @@ type SpoolHoldings struct {
 	Lanes         []*LaneHolding         `protobuf:"bytes,1,rep,name=lanes,proto3" json:"lanes,omitempty"`        // one for each that was asked about
 	Capacity      int64                  `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"` // bytes
 	Room          int64                  `protobuf:"varint,3,opt,name=room,proto3" json:"room,omitempty"`
+	Memory        int64                  `protobuf:"varint,4,opt,name=memory,proto3" json:"memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,11 +532,19 @@ func (x *SpoolHoldings) GetRoom() int64 {
 	return 0
 }
 
+func (x *SpoolHoldings) GetMemory() int64 {
+	if x != nil {
+		return x.Memory
+	}
+	return 0
+}
+
 type LaneHolding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bounds        []uint64               `protobuf:"varint,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"` // the first offset and the end of each range, in order
 	Owners        []uint64               `protobuf:"varint,2,rep,packed,name=owners,proto3" json:"owners,omitempty"` // the next offset of each worker that owns the lane and is behind at the home
 	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`              // of the lane, as far as the home knows
+	Shed          uint64                 `protobuf:"varint,4,opt,name=shed,proto3" json:"shed,omitempty"`            // below this, it has let go of swept events that it had sent to their owner
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +596,13 @@ func (x *LaneHolding) GetOwners() []uint64 {
 func (x *LaneHolding) GetEnd() uint64 {
 	if x != nil {
 		return x.End
+	}
+	return 0
+}
+
+func (x *LaneHolding) GetShed() uint64 {
+	if x != nil {
+		return x.Shed
 	}
 	return 0
 }
@@ -802,10 +818,12 @@ const file_spool_proto_rawDesc = "" +
 	"SweepOrder\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.tallylog.HistoryStampR\x05stamp\x12-\n" +
 	"\x06survey\x18\x02 \x01(\v2\x15.tallylog.SweepSurveyR\x06survey\x12'\n" +
-	"\x04step\x18\x03 \x01(\v2\x13.tallylog.SweepStepR\x04step\"a\n" +
+	"\x04step\x18\x03 \x01(\v2\x13.tallylog.SweepStepR\x04step\"\x82\x01\n" +
 	"\vSweepSurvey\x12*\n" +
 	"\x05needs\x18\x01 \x03(\v2\x14.tallylog.TopicNeedsR\x05needs\x12&\n" +
-	"\x04late\x18\x02 \x01(\v2\x12.tallylog.LaneListR\x04late\"6\n" +
+	"\x04late\x18\x02 \x01(\v2\x12.tallylog.LaneListR\x04late\x12\x1f\n" +
+	"\vswept_below\x18\x03 \x03(\x04R\n" +
+	"sweptBelow\"6\n" +
 	"\n" +
 	"TopicNeeds\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
@@ -815,27 +833,28 @@ const file_spool_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x01(\v2\x13.tallylog.EventRowsR\x04rows\x12\x12\n" +
 	"\x04time\x18\x03 \x03(\x03R\x04time\x12\x16\n" +
 	"\x06height\x18\x04 \x03(\x04R\x06height\x12\x16\n" +
-	"\x06shared\x18\x05 \x03(\bR\x06shared\"\x9e\x01\n" +
+	"\x06shared\x18\x05 \x03(\bR\x06shared\"\x8a\x01\n" +
 	"\bSweptRun\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\rR\x04rows\x12\x16\n" +
 	"\x06before\x18\x05 \x01(\fR\x06before\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\fR\x05after\x12\x12\n" +
-	"\x04more\x18\a \x01(\bR\x04more\"n\n" +
+	"\x05after\x18\x06 \x01(\fR\x05after\"n\n" +
 	"\vSweepAnswer\x123\n" +
 	"\bholdings\x18\x01 \x01(\v2\x17.tallylog.SpoolHoldingsR\bholdings\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
-	"\x06failed\x18\x03 \x01(\bR\x06failed\"l\n" +
+	"\x06failed\x18\x03 \x01(\bR\x06failed\"\x84\x01\n" +
 	"\rSpoolHoldings\x12+\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x15.tallylog.LaneHoldingR\x05lanes\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x03R\bcapacity\x12\x12\n" +
-	"\x04room\x18\x03 \x01(\x03R\x04room\"O\n" +
+	"\x04room\x18\x03 \x01(\x03R\x04room\x12\x16\n" +
+	"\x06memory\x18\x04 \x01(\x03R\x06memory\"c\n" +
 	"\vLaneHolding\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12\x16\n" +
 	"\x06owners\x18\x02 \x03(\x04R\x06owners\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"a\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x12\n" +
+	"\x04shed\x18\x04 \x01(\x04R\x04shed\"a\n" +
 	"\tSpoolCall\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.tallylog.HistoryStampR\x05stamp\x12&\n" +
 	"\x04asks\x18\x02 \x03(\v2\x12.tallylog.SpoolAskR\x04asks\"\x96\x01\n" +

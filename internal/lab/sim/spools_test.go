@@ -17,28 +17,22 @@ func smallSpools() site {
 
 func TestABacklogOfTenTimesTheSpoolsMemoryDrains(t *testing.T) {
 	t.Parallel()
-	// A spool that is lost must be read, written and read again, which only quicker disks have time for.
-	for name, c := range map[string]struct {
-		upset        func(*server)
-		quickerDisks time.Duration
-	}{
-		"undisturbed":                 {func(*server) {}, 1},
-		"after every server's death":  {func(s *server) { s.kill() }, 3},
-		"after its files are damaged": {func(s *server) { s.Disk.HarmNameless(simhost.Shifted) }, 3},
+	for name, upset := range map[string]func(*server){
+		"undisturbed":                 func(*server) {},
+		"after every server's death":  (*server).kill,
+		"after its files are damaged": func(s *server) { s.Disk.HarmNameless(simhost.Shifted) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			script := func(l *load, rate int) []figure {
 				l.After(lateBy, func() {
 					for _, s := range l.servers() {
-						c.upset(s)
+						upset(s)
 					}
 				})
 				return onlyGroupStartsLate(l, rate)
 			}
-			s := smallSpools()
-			s.slowerDisks /= c.quickerDisks
-			overload{script: script, rate: slowReadsRate, site: s}.require(t)
+			overload{script: script, rate: slowReadsRate, site: smallSpools()}.require(t)
 		})
 	}
 }

@@ -1,7 +1,9 @@
 package bundlelog
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -41,6 +43,55 @@ func (l *Log) ReadNow(ref batch.Ref, p Place) ([]byte, error) {
 		l.mu.Unlock()
 	}
 	return bundle, err
+}
+
+// Bundles share a request while less than runGap lies between them, up to runBytes.
+const runGap, runBytes = 8 << 10, 1 << 20
+
+// Stored is a bundle and its place.
+type Stored struct {
+	Ref batch.Ref
+	Place
+}
+
+func (p Place) end() int64 { return int64(p.Offset) + frameOverhead + int64(p.Size) }
+
+// Runs sorts some bundles, and cuts them into lists for ReadRun.
+func Runs(all []Stored) (runs [][]Stored) {
+	slices.SortFunc(all, func(a, b Stored) int {
+		return cmp.Or(cmp.Compare(a.Segment, b.Segment), cmp.Compare(a.Offset, b.Offset))
+	})
+	for len(all) > 0 {
+		n := 1
+		for n < len(all) && all[n].Segment == all[0].Segment && int64(all[n].Offset) <= all[n-1].end()+runGap && all[n].end() <= int64(all[0].Offset)+runBytes {
+			n++
+		}
+		runs, all = append(runs, all[:n]), all[n:]
+	}
+	return runs
+}
+
+// ReadRun is ReadNow for neighbours, with one request. It gives nil for any that ReadNow has more to say about.
+func (l *Log) ReadRun(run []Stored) [][]byte {
+	bundles := make([][]byte, len(run))
+	seg, ok := l.series.Find(run[0].Segment)
+	from, to := int64(run[0].Offset-run[0].Offset%disk.Align), int64(0)
+	for _, b := range run {
+		to = max(to, b.end())
+	}
+	if !ok || to > seg.Size {
+		return bundles
+	}
+	pages := disk.Buffer(disk.RoundUp(to - from))
+	if disk.With(l.fs, seg.Name(), disk.Direct, func(f disk.File) error { return disk.ReadFull(f, pages, from) }) != nil {
+		return bundles
+	}
+	for i, b := range run {
+		if body, ok := seg.Body(pages[int64(b.Offset)-from : b.end()-from]); ok && chapter.RefAt(body[1:]) == b.Ref {
+			bundles[i] = body[labelSize:]
+		}
+	}
+	return bundles
 }
 
 // ReadAny reads whichever bundle is at a place, from the disk itself. It has only its ref and its bytes.

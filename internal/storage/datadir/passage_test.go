@@ -81,7 +81,7 @@ func TestPassagesGiveEveryEventAndReadEachBundleOnce(t *testing.T) {
 				t.Errorf("steps of %d bytes gave %d events of lane %d, or wrong ones", stepBytes, len(events), number)
 			}
 		}
-		if reads == 0 || reads > blocks {
+		if reads == 0 || reads > blocks || stepBytes == math.MaxInt && reads > blocks/4 {
 			t.Errorf("steps of %d bytes made %d reads for %d bundles", stepBytes, reads, blocks)
 		}
 	}

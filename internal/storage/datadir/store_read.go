@@ -104,6 +104,7 @@ func (s *Store) fill(count int, part func(int) (*payloads.Part, *[]byte)) (err e
 		index int
 	}
 	var of []placedPart // one for each excerpt
+	var shared sharedRead
 	for i := range count {
 		p, into := part(i)
 		if *into != nil {
@@ -115,15 +116,14 @@ func (s *Store) fill(count int, part func(int) (*payloads.Part, *[]byte)) (err e
 			if *into, err = s.ReadBundle(p.Name); err != nil && !IsAbsent(err) {
 				return err
 			}
-		} else if at := f.find(&p.Name); !at.Exists() || uint64(p.At)+uint64(p.Length) > uint64(at.Size) {
-			continue
 		} else if p.Shared {
-			if *into, err = s.shared.read(s, p); err != nil && !IsAbsent(err) {
-				return err
-			}
-		} else {
+			shared.want(&f, i, p)
+		} else if at := f.find(&p.Name); at.Exists() && uint64(p.At)+uint64(p.Length) <= uint64(at.Size) {
 			of, size = append(slices.Grow(of, count-i), placedPart{at.Place, i}), size+int(p.Length)
 		}
+	}
+	if err := s.shared.fill(s, &shared, part); err != nil {
+		return err
 	}
 	// A quiet lane has about one event in a segment, and opening that costs more than reading it.
 	slices.SortStableFunc(of, func(a, b placedPart) int { return cmp.Compare(a.Segment, b.Segment) })

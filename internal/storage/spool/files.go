@@ -78,6 +78,16 @@ func (s *Spool) loseAll(chunks []*chunk) {
 	}
 }
 
+// loseFiles follows any damage. The sweep would otherwise hear of one chunk in each lane at a time.
+func (s *Spool) loseFiles() {
+	for _, t := range s.topics {
+		for _, f := range t.files {
+			s.loseAll(f.chunks)
+		}
+		s.closeEmpty(t)
+	}
+}
+
 func (s *Spool) closeEmpty(t *topic) {
 	t.files = slices.DeleteFunc(t.files, func(f *file) bool {
 		if f.live > 0 || f.writing {
@@ -97,14 +107,18 @@ func (s *Spool) closeEmpty(t *topic) {
 // spill moves the oldest chunks of the largest topic out of memory, for as long as that is short and the disk has room.
 func (s *Spool) spill() {
 	for !s.writing && s.memory > s.mark(spillAt) {
-		t := slices.MaxFunc(s.topics, func(a, b *topic) int { return cmp.Compare(a.memory, b.memory) })
+		t := slices.MaxFunc(s.topics, func(a, b *topic) int { return cmp.Compare(a.memory(), b.memory()) })
+		in := t.nextToSpill()
 		var batch []*chunk
 		var size int64
 		before := s.memory
-		for ; len(t.queue) > 0 && size < writeBytes && s.memory > s.mark(spillAt); t.queue = t.queue[1:] {
-			c := t.queue[0]
+		for ; len(in.queue) > 0 && size < min(writeBytes, s.mark(largestWrite)) && s.memory > s.mark(spillAt); in.queue = in.queue[1:] {
+			c := in.queue[0]
 			if c.data != nil && c.file != nil {
 				s.release(c)
+			} else if sh := c.shelf; c.data != nil && in == &t.awaited && s.cfg.SentBelow != nil && c.To <= s.cfg.SentBelow(sh.lane) {
+				sh.shed = max(sh.shed, c.To)
+				s.lose(c)
 			}
 			if c.data == nil {
 				continue
@@ -183,11 +197,7 @@ func (s *Spool) written(t *topic, batch []*chunk, err error) {
 		s.fitDisk()
 	}
 	s.spill()
-	waiting := s.settling
-	s.settling = nil
-	for _, done := range waiting {
-		s.Settled(done)
-	}
+	s.settle()
 }
 
 func (s *Spool) warn(err error) {

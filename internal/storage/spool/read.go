@@ -6,8 +6,8 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
-// maxReading is enough to keep a disk busy. A sync waits for all that the disk has been asked for.
-const maxReading = 2
+// maxReading is enough to keep a disk busy, though each read also waits for a busy loop. A sync waits for all that the disk has been asked for.
+const maxReading = 6
 
 // Read calls done once, later, on the loop.
 func (s *Spool) Read(ask Ask, done func(Piece)) {
@@ -58,6 +58,7 @@ func (s *Spool) startReads() {
 		s.reads[0], s.reads = nil, s.reads[1:]
 		read()
 	}
+	s.settle()
 }
 
 func (s *Spool) readFiles(ask *Ask, done func(Piece)) {
@@ -78,7 +79,7 @@ func (s *Spool) readFiles(ask *Ask, done func(Piece)) {
 	}, func() {
 		s.reading--
 		if err != nil && chunks[sound].shelf != nil {
-			s.lose(chunks[sound])
+			s.loseFiles()
 			s.warn(err)
 		}
 		// One that was dropped meanwhile may be of a history that has been given up.
@@ -97,7 +98,7 @@ func (s *Spool) cutLoaded(ask *Ask, chunks []*chunk, loaded []chunk) Piece {
 	chunks[0].file.used = s.cfg.Loop.Now()
 	for i := range loaded {
 		if c := chunks[i]; c.From <= end && end < c.To && c.shelf != nil && c.data == nil && s.memory < s.cfg.Memory {
-			s.hold(c, loaded[i].data)
+			s.hold(c, &c.shelf.awaited, loaded[i].data)
 		}
 	}
 	s.spill()

@@ -30,6 +30,8 @@ const (
 	// These are sixteenths of the memory. Chunks go to disk from the first. Where that is too slow, whoever puts waits
 	// before an offer is refused, since that would leave a small hole in every lane.
 	spillAt, putsWaitAt = 12, 13
+	// A small spool must not empty itself in one write.
+	largestWrite = 4
 )
 
 // Config is what a Spool needs.
@@ -40,14 +42,17 @@ type Config struct {
 	Folder *Folder
 	// Room returns the bytes of the disk that nothing else has a claim on, with those of the spool's files. It must not block.
 	Room func() int64
-	Log  *slog.Logger
+	// SentBelow, if set, returns the offset below which a lane's late owners have been sent all, or 0 if it has none here.
+	SentBelow func(lane.ID) uint64
+	Log       *slog.Logger
 }
 
 // Spool belongs to its loop.
 type Spool struct {
-	cfg    Config
-	topics []*topic // that some group reads, in order
-	memory int64
+	cfg     Config
+	topics  []*topic // that some group reads, in order
+	memory  int64
+	shelves int // that have chunks, or had at the last Need
 
 	diskBytes, diskLimit int64
 	buffer               []byte // for the write that is under way
@@ -60,16 +65,34 @@ type Spool struct {
 
 // topic has files of its own, so that none of its events stays on disk for another's sake.
 type topic struct {
-	id     wire.TopicID
-	lanes  []*shelf
-	queue  []*chunk // that came into memory, oldest first; some may have left it
+	id    wire.TopicID
+	lanes []*shelf
+	// New events lie furthest ahead of a late owner, and those that were put or read back are about to be sent.
+	offered, awaited tier
+	files            []*file // oldest first
+}
+
+// tier is some of a topic's chunks in memory.
+type tier struct {
+	queue  []*chunk // that came into it, oldest first; some may have left it
 	memory int64
-	files  []*file // oldest first
+}
+
+func (t *topic) memory() int64 { return t.offered.memory + t.awaited.memory }
+
+// nextToSpill leaves new events enough memory for their chunks to grow.
+func (t *topic) nextToSpill() *tier {
+	if 2*t.offered.memory > t.awaited.memory {
+		return &t.offered
+	}
+	return &t.awaited
 }
 
 // shelf is what the spool has of one lane.
 type shelf struct {
 	*topic
+	lane   lane.ID
+	shed   uint64
 	needed uint64   // the lowest offset that a group has yet to commit
 	chunks []*chunk // in order, perhaps with holes between them
 	held   lane.Ranges
@@ -82,6 +105,7 @@ type chunk struct {
 	before proof.Hash
 	size   int
 	data   []byte // nil unless it is in memory
+	tier   *tier  // that it was last in
 	sealed bool
 
 	file *file // nil until it is on disk
@@ -110,6 +134,7 @@ func (s *Spool) Need(needs lane.Table[uint64]) {
 			s.topics = slices.Insert(s.topics, i, &topic{id: id})
 		}
 	}
+	s.shelves = 0
 	s.topics = slices.DeleteFunc(s.topics, func(t *topic) bool {
 		s.needOf(t, needs[t.id])
 		return len(t.lanes) == 0
@@ -125,7 +150,7 @@ func (s *Spool) Fit() {
 
 func (s *Spool) needOf(t *topic, from []uint64) {
 	for len(t.lanes) < len(from) {
-		t.lanes = append(t.lanes, &shelf{topic: t})
+		t.lanes = append(t.lanes, &shelf{topic: t, lane: lane.ID{Topic: t.id, Number: uint32(len(t.lanes))}})
 	}
 	for number, sh := range t.lanes {
 		done := len(sh.chunks)
@@ -135,15 +160,21 @@ func (s *Spool) needOf(t *topic, from []uint64) {
 		for _, c := range sh.chunks[:done] {
 			s.drop(c)
 		}
+		s.shelves += min(len(sh.chunks), 1)
 		sh.chunks = slices.Delete(sh.chunks, 0, done)
 	}
 	t.lanes = t.lanes[:len(from)]
-	t.queue = slices.DeleteFunc(t.queue, func(c *chunk) bool { return c.data == nil })
+	for _, in := range []*tier{&t.offered, &t.awaited} {
+		in.queue = slices.DeleteFunc(in.queue, func(c *chunk) bool { return c.data == nil })
+	}
 	s.closeEmpty(t)
 }
 
 // Clear drops everything, and ends the reads that are under way with nothing. The spool takes no more until Need.
 func (s *Spool) Clear() { s.Need(nil) }
+
+// HasTopics reports whether it has been told of any that a group reads.
+func (s *Spool) HasTopics() bool { return len(s.topics) > 0 }
 
 // Needs reports whether a group has yet to commit an event, as far as the spool knows.
 func (s *Spool) Needs(id lane.ID, offset uint64) bool {
@@ -157,6 +188,15 @@ func (s *Spool) Held(id lane.ID) lane.Ranges {
 		return sh.held
 	}
 	return nil
+}
+
+// Shed returns the offset below which it may have let go of events that were put and then sent, to spare the disk.
+// Only a handoff needs those again.
+func (s *Spool) Shed(id lane.ID) uint64 {
+	if sh := s.shelfOf(id); sh != nil {
+		return sh.shed
+	}
+	return 0
 }
 
 func (s *Spool) mark(sixteenths int64) int64 { return s.cfg.Memory / 16 * sixteenths }
@@ -180,33 +220,47 @@ func Spare(room, capacity int64) bool { return 4*room > capacity }
 // Offer copies the needed events of a run that the caller has at hand, if there is room to spare.
 func (s *Spool) Offer(run *lane.Run) {
 	if s.HasSpare() && s.memory < s.cfg.Memory {
-		s.Put(run)
+		s.put(run, false)
 	}
 }
 
 // Put copies the needed events of a run, and reports whether there was room. Whoever puts many must wait for Settled.
-func (s *Spool) Put(run *lane.Run) bool {
+func (s *Spool) Put(run *lane.Run) bool { return s.put(run, true) }
+
+func (s *Spool) put(run *lane.Run, awaited bool) bool {
 	sh, rest := s.shelfOf(run.Lane), run.Range()
 	if sh == nil || rest.To <= sh.needed {
 		return true
 	} else if s.Room() == 0 {
 		return false
 	}
+	in := &sh.offered
+	if awaited {
+		in = &sh.awaited
+	}
 	for rest.From = max(rest.From, sh.needed); !rest.Empty(); {
 		hole := sh.held.Hole(rest)
-		s.fill(sh, run, hole)
+		s.fill(sh, in, run, hole)
 		rest.From = hole.To
 	}
 	s.spill()
 	return true
 }
 
-// Settled calls done, perhaps at once, when the disk is not too far behind.
+// Settled calls done, perhaps at once, when the disk is not too far behind, and no read waits for it.
 func (s *Spool) Settled(done func()) {
-	if s.writing && s.memory >= s.mark(putsWaitAt) {
+	if s.writing && s.memory >= s.mark(putsWaitAt) || len(s.reads) > 0 {
 		s.settling = append(s.settling, done)
 	} else {
 		done()
+	}
+}
+
+func (s *Spool) settle() {
+	waiting := s.settling
+	s.settling = nil
+	for _, done := range waiting {
+		s.Settled(done)
 	}
 }
 
@@ -215,11 +269,18 @@ func (sh *shelf) past(offset uint64) int {
 	return sort.Search(len(sh.chunks), func(i int) bool { return sh.chunks[i].To > offset })
 }
 
-func (s *Spool) fill(sh *shelf, run *lane.Run, hole lane.Range) {
+func (s *Spool) fill(sh *shelf, in *tier, run *lane.Run, hole lane.Range) {
 	at := sh.past(hole.From)
 	var c *chunk
 	if at > 0 && sh.chunks[at-1].To == hole.From {
 		c = sh.chunks[at-1]
+	}
+	if len(sh.chunks) == 0 {
+		s.shelves++
+	}
+	largest := maxChunk
+	if in == &sh.awaited { // or the room that is left in them would push out others before they are sent
+		largest = min(max(int(s.mark(2))/max(s.shelves, 1), minChunk), maxChunk)
 	}
 	first := int(hole.From - run.Before.End)
 	entries, left := run.Entries[first:][:hole.To-hole.From], 0
@@ -236,7 +297,7 @@ func (s *Spool) fill(sh *shelf, run *lane.Run, hole lane.Range) {
 			}
 			head := run.Head(first + i)
 			c = &chunk{Range: lane.Range{From: head.End, To: head.End}, shelf: sh, before: head.Chain}
-			s.hold(c, slices.Grow([]byte(nil), max(min(room, maxChunk), size)))
+			s.hold(c, in, slices.Grow([]byte(nil), max(min(room, largest), size)))
 			sh.chunks = slices.Insert(sh.chunks, at, c)
 			at++
 		}
@@ -246,17 +307,16 @@ func (s *Spool) fill(sh *shelf, run *lane.Run, hole lane.Range) {
 }
 
 // hold has a chunk in memory.
-func (s *Spool) hold(c *chunk, data []byte) {
-	t := c.shelf.topic
-	c.data, t.queue = data, append(t.queue, c)
-	s.memory, t.memory = s.memory+int64(cap(data)), t.memory+int64(cap(data))
+func (s *Spool) hold(c *chunk, in *tier, data []byte) {
+	c.data, c.tier, in.queue = data, in, append(in.queue, c)
+	s.memory, in.memory = s.memory+int64(cap(data)), in.memory+int64(cap(data))
 }
 
 // release undoes hold. The bytes are left to the collector, since a frame may yet be sent from them.
 func (s *Spool) release(c *chunk) {
 	bytes := int64(cap(c.data))
 	c.data, c.sealed = nil, true
-	s.memory, c.shelf.memory = s.memory-bytes, c.shelf.memory-bytes
+	s.memory, c.tier.memory = s.memory-bytes, c.tier.memory-bytes
 }
 
 // drop forgets a chunk, which the caller must take off its shelf.

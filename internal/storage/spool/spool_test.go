@@ -168,6 +168,22 @@ func TestABacklogOfTenTimesTheMemoryIsReadBackOnceAndThenFreed(t *testing.T) {
 	}
 }
 
+func TestSweptEventsThatAreSentNeverGoToDiskAndNewOnesGoFirst(t *testing.T) {
+	r, size := newRig(t, 1), func() int { return 1000 }
+	const ahead, swept = 4000, 1000
+	id, sent := lane.ID{Topic: 1}, uint64(0)
+	r.cfg.SentBelow = func(lane.ID) uint64 { return sent }
+	for ; sent < swept; sent += 10 {
+		r.Put(r.run(id, sent, sent+10, size))
+		r.Offer(r.run(id, ahead+sent/2, ahead+sent/2+5, size))
+		r.RunFor(time.Millisecond)
+	}
+	_, onDisk := r.Bytes()
+	if want := (lane.Ranges{{From: r.Shed(id), To: swept}, {From: ahead, To: ahead + swept/2}}); !slices.Equal(r.Held(id), want) || swept-r.Shed(id) < 80 || onDisk > 1200*swept/2 {
+		t.Errorf("it has %v, with %d bytes on disk, and has let go of all below %d", r.Held(id), onDisk, r.Shed(id))
+	}
+}
+
 func TestNoFileOfATopicThatIsNoLongerReadStaysForAnother(t *testing.T) {
 	r := newRig(t, 1)
 	r.backlog(1, 4*memory)

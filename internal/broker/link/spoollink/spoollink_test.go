@@ -24,7 +24,7 @@ func someStep() *Step {
 	return &Step{Stamp{1, 2}, []payloads.Stretch{
 		{Lane: lane.ID{Topic: 1, Number: 2}, Before: lane.Head{End: 8, Chain: proof.Hash{1}}, Rows: []payloads.Row{row(0, nil, 0), row(1, lane.Event("own"), 2)}},
 		{Lane: lane.ID{Topic: 2}, Rows: []payloads.Row{row(1, nil, 3)}},
-	}, []bool{true, false}}
+	}}
 }
 
 func TestOrdersAndAnswersComeAsTheyWereSent(t *testing.T) {
@@ -33,11 +33,11 @@ func TestOrdersAndAnswersComeAsTheyWereSent(t *testing.T) {
 	if step, stepErr := StepIn(order); err != nil || stepErr != nil || !reflect.DeepEqual(step, someStep()) {
 		t.Errorf("the step came as %+v: %v, %v", step, err, stepErr)
 	}
-	sent := &Survey{Stamp{1, 2}, lane.Table[uint64]{1: {0, 5}, 3: {9}}, []lane.ID{{Topic: 1, Number: 1}}}
+	sent := &Survey{Stamp{1, 2}, lane.Table[uint64]{1: {0, 5}, 3: {9}}, []lane.ID{{Topic: 1, Number: 1}}, []uint64{7}}
 	if survey, err := SurveyIn(sent.Order()); err != nil || !reflect.DeepEqual(survey, sent) {
 		t.Errorf("the survey came as %+v: %v", survey, err)
 	}
-	held := Holdings{[]Holding{{lane.Ranges{{From: 0, To: 4}, {From: 6, To: 7}}, []uint64{3}, 9}}, 100, 40}
+	held := Holdings{[]Holding{{lane.Ranges{{From: 0, To: 4}, {From: 6, To: 7}}, []uint64{3}, 9, 2}}, 100, 40, 20}
 	if err := wire.Decode(wire.Marshal(held.Answer()), answer); err != nil || !reflect.DeepEqual(HoldingsIn(answer), held) {
 		t.Errorf("the holdings came as %+v: %v", HoldingsIn(answer), err)
 	}
@@ -66,7 +66,7 @@ func FuzzSteps(f *testing.F) {
 		}
 		step, err := StepIn(order)
 		for i := 0; err == nil && i < len(step.Stretches); i++ {
-			if len(step.Stretches[i].Rows) == 0 || len(step.More) != len(step.Stretches) {
+			if len(step.Stretches[i].Rows) == 0 {
 				t.Errorf("a step passed as %+v", step)
 			}
 		}

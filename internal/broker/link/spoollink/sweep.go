@@ -26,12 +26,14 @@ type Survey struct {
 	// Needs has each lane's lowest offset that a group has yet to commit, for the topics that groups read.
 	Needs lane.Table[uint64]
 	Late  []lane.ID
+	// SweptBelow has an offset for each late lane. The sweep brings whatever an owner lacks below it, so that need read nothing itself.
+	SweptBelow []uint64
 }
 
 // Holdings answers a Survey.
 type Holdings struct {
-	Lanes          []Holding // one for each late lane, or none
-	Capacity, Room int64
+	Lanes                  []Holding // one for each late lane, or none
+	Capacity, Room, Memory int64
 }
 
 // Holding is what a keeper has of a lane, in its spool or its cache, or is gathering.
@@ -39,19 +41,18 @@ type Holding struct {
 	lane.Ranges
 	Owners []uint64 // the next offset of each that is behind there
 	End    uint64   // of the lane, as far as it knows
+	Shed   uint64   // as spool.Spool.Shed returns
 }
 
 // Step is late events of consecutive bundles. Only the last row of each stretch need have its running hash.
 type Step struct {
 	Stamp
 	Stretches []payloads.Stretch
-	// More says for each stretch that the lane's next events will follow, so that its owner need not read them itself.
-	More []bool
 }
 
 // Order encodes the survey.
 func (s *Survey) Order() *wire.SweepOrder {
-	m := &wire.SweepSurvey{Late: lane.List(s.Late)}
+	m := &wire.SweepSurvey{Late: lane.List(s.Late), SweptBelow: s.SweptBelow}
 	for _, topic := range slices.Sorted(maps.Keys(s.Needs)) {
 		m.Needs = append(m.Needs, &wire.TopicNeeds{Topic: uint32(topic), From: s.Needs[topic]})
 	}
@@ -60,7 +61,10 @@ func (s *Survey) Order() *wire.SweepOrder {
 
 // SurveyIn undoes Order.
 func SurveyIn(m *wire.SweepOrder) (*Survey, error) {
-	s := &Survey{Stamp: stampIn(m.Stamp), Needs: lane.Table[uint64]{}, Late: lane.Listed(m.Survey.GetLate())}
+	s := &Survey{Stamp: stampIn(m.Stamp), Needs: lane.Table[uint64]{}, Late: lane.Listed(m.Survey.GetLate()), SweptBelow: m.Survey.GetSweptBelow()}
+	if len(s.SweptBelow) != len(s.Late) {
+		return nil, ErrMalformed
+	}
 	for _, needs := range m.Survey.GetNeeds() {
 		if len(needs.From) > identity.MaxLanes {
 			return nil, ErrMalformed
@@ -72,9 +76,9 @@ func SurveyIn(m *wire.SweepOrder) (*Survey, error) {
 
 // Answer encodes the holdings.
 func (h *Holdings) Answer() *wire.SweepAnswer {
-	m := &wire.SpoolHoldings{Capacity: h.Capacity, Room: h.Room}
+	m := &wire.SpoolHoldings{Capacity: h.Capacity, Room: h.Room, Memory: h.Memory}
 	for _, held := range h.Lanes {
-		one := &wire.LaneHolding{Owners: held.Owners, End: held.End}
+		one := &wire.LaneHolding{Owners: held.Owners, End: held.End, Shed: held.Shed}
 		for _, r := range held.Ranges {
 			one.Bounds = append(one.Bounds, r.From, r.To)
 		}
@@ -85,9 +89,9 @@ func (h *Holdings) Answer() *wire.SweepAnswer {
 
 // HoldingsIn undoes Answer.
 func HoldingsIn(m *wire.SweepAnswer) Holdings {
-	h := Holdings{Capacity: m.Holdings.GetCapacity(), Room: m.Holdings.GetRoom()}
+	h := Holdings{Capacity: m.Holdings.GetCapacity(), Room: m.Holdings.GetRoom(), Memory: m.Holdings.GetMemory()}
 	for _, one := range m.Holdings.GetLanes() {
-		held := Holding{Owners: one.Owners, End: one.End}
+		held := Holding{Owners: one.Owners, End: one.End, Shed: one.Shed}
 		for b := one.Bounds; len(b) >= 2; b = b[2:] {
 			held.Ranges = held.With(lane.Range{From: b[0], To: b[1]})
 		}
@@ -100,10 +104,10 @@ func HoldingsIn(m *wire.SweepAnswer) Holdings {
 func (s *Step) Order() *wire.SweepOrder {
 	m, rows := &wire.SweepStep{}, &homelink.RowEncoder{}
 	named, last := map[uint32]uint32{}, payloads.Chapter{}
-	for n, stretch := range s.Stretches {
+	for _, stretch := range s.Stretches {
 		m.Runs = append(m.Runs, &wire.SweptRun{
 			Topic: uint32(stretch.Lane.Topic), Lane: stretch.Lane.Number, From: stretch.Before.End, Rows: uint32(len(stretch.Rows)),
-			Before: stretch.Before.Chain[:], After: stretch.Rows[len(stretch.Rows)-1].Chain[:], More: s.More[n],
+			Before: stretch.Before.Chain[:], After: stretch.Rows[len(stretch.Rows)-1].Chain[:],
 		})
 		for i := range stretch.Rows {
 			row := &stretch.Rows[i]
@@ -141,7 +145,6 @@ func StepIn(order *wire.SweepOrder) (*Step, error) {
 		rows[run.Rows-1].Chain = proof.Hash(run.After)
 		id, before := lane.ID{Topic: wire.TopicID(run.Topic), Number: run.Lane}, lane.Head{End: run.From, Chain: proof.Hash(run.Before)}
 		s.Stretches, rows = append(s.Stretches, payloads.Stretch{Lane: id, Before: before, Rows: rows[:run.Rows]}), rows[run.Rows:]
-		s.More = append(s.More, run.More)
 	}
 	return s, nil
 }

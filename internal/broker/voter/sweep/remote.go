@@ -32,6 +32,7 @@ func (s *Sweep) accept(conn transport.Conn) transport.Handler {
 	r := &remote{loop: s.cfg.Loop, conn: conn, steps: map[uint64]func(bool){}}
 	k := &keeper{Keeper: r}
 	s.keepers = append(s.keepers, k)
+	s.again.Within(settleFor)
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
 			m := &wire.SweepAnswer{}

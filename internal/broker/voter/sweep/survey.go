@@ -61,6 +61,7 @@ type survey struct {
 	keepers        []*keeper // that have a spool
 	held           lane.Table[lane.Ranges]
 	ends           lane.Table[uint64] // of the late lanes. A keeper may yet gather what lies beyond
+	shed           lane.Table[uint64] // the most at any keeper
 	ownedAt        lane.Table[int]    // an index of keepers, plus 1
 	capacity, room int64
 }
@@ -92,20 +93,29 @@ func newSurvey(stamp spoollink.Stamp, groups []group.Commits, lanes, before *sta
 	slices.SortFunc(v.Late, lane.ID.Compare)
 	v.Late = slices.Compact(v.Late)
 	v.kept = slices.DeleteFunc(slices.Clone(v.Late), func(id lane.ID) bool { return !v.leaders.Get(id).late })
+	for _, id := range v.Late {
+		below := v.ends.Get(id)
+		if leader := v.leaders.Get(id); !leader.late {
+			below = leader.from
+		}
+		v.SweptBelow = append(v.SweptBelow, below)
+	}
 	return v
 }
 
 func (v *survey) take(keepers []*keeper, answers []spoollink.Holdings) {
-	v.held, v.ownedAt = lane.Table[lane.Ranges]{}, lane.Table[int]{}
-	reached := lane.Table[uint64]{} // by the leading group's owner, which is fresher than its commit
+	v.held, v.shed, v.ownedAt = lane.Table[lane.Ranges]{}, lane.Table[uint64]{}, lane.Table[int]{}
+	reached := lane.Table[uint64]{} // by the leading group's owner, which is fresher than its commit, plus 1
 	for i, h := range answers {
 		if h.Capacity <= 0 || len(h.Lanes) != len(v.Late) {
 			continue
 		}
 		v.keepers, v.capacity, v.room = append(v.keepers, keepers[i]), v.capacity+h.Capacity, v.room+h.Room
+		keepers[i].window = min(int(h.Memory/windowParts), maxWindow)
 		for j, id := range v.Late {
 			one := &h.Lanes[j]
 			v.ends.Set(id, min(v.ends.Get(id), one.End))
+			v.shed.Set(id, max(v.shed.Get(id), one.Shed))
 			for _, r := range one.Ranges {
 				v.hold(id, r)
 			}
@@ -113,13 +123,17 @@ func (v *survey) take(keepers []*keeper, answers []spoollink.Holdings) {
 				if v.ownedAt.Set(id, len(v.keepers)); next < v.leaders.Get(id).from {
 					v.wants[yielding] = append(v.wants[yielding], want{id, next})
 				} else {
-					reached.Set(id, next)
+					reached.Set(id, next+1)
 				}
 			}
 		}
 	}
 	for _, id := range v.kept {
-		v.wants[urgent] = append(v.wants[urgent], want{id, max(v.leaders.Get(id).from, reached.Get(id))})
+		from := max(v.leaders.Get(id).from, v.shed.Get(id))
+		if next := reached.Get(id); next > 0 {
+			from = next - 1
+		}
+		v.wants[urgent] = append(v.wants[urgent], want{id, from})
 	}
 }
 

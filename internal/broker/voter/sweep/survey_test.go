@@ -45,6 +45,12 @@ func TestWhatIsSweptFollowsFromTheGroupsAndTheSpools(t *testing.T) {
 		"its owner here is past its commit": {
 			groups: []group.Commits{working(4)}, first: holding{Owners: []uint64{8}}, kept: true, urgent: lane.Ranges{{From: 8, To: 20}},
 		},
+		"a spool has let go of what it sent": {
+			groups: []group.Commits{working(4)}, first: holding{Shed: 7}, kept: true, urgent: lane.Ranges{{From: 7, To: 20}},
+		},
+		"a new owner needs that": {
+			groups: []group.Commits{working(4)}, first: holding{Shed: 7}, second: holding{Owners: []uint64{4}}, kept: true, urgent: lane.Ranges{{From: 4, To: 20}},
+		},
 		"spools have some": {
 			groups: []group.Commits{working(4)}, kept: true, urgent: lane.Ranges{{From: 9, To: 15}},
 			first: holding{Ranges: lane.Ranges{{From: 0, To: 6}, {From: 15, To: 20}}}, second: holding{Ranges: lane.Ranges{{From: 6, To: 9}}},

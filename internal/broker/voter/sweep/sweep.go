@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/link/pass"
 	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
+	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -26,8 +27,10 @@ import (
 const (
 	// An event is late once so many surveys have followed the first that it came before. Workers commit more often than that.
 	lateAfter = 2
-	// A step has about stepBytes for each keeper, and none has over windowBytes under way. On crowded machines a step takes 100 ms.
-	stepBytes, windowBytes = 1 << 20, 16 << 20
+	// What is under way to a keeper takes at most one part in windowParts of its memory, and is about windowSteps steps.
+	windowParts, windowSteps, maxWindow = 2, 8, 32 << 20
+	// settleFor lets a member's homes connect and take their first blocks before they are surveyed.
+	settleFor = 10 * time.Millisecond
 	// Yielding events go at paceGain times what their owners take, and at least leastRate bytes a second, in steps for about pacedStep.
 	paceGain, leastRate, pacedStep = 2, 4 << 20, 20 * time.Millisecond
 	// What was sent counts as held for between one and two of these, by when a survey shows whether it is.
@@ -57,6 +60,8 @@ type Sweep struct {
 	keepers []*keeper
 	stamp   spoollink.Stamp
 	views   []*state.LaneView // of the latest surveys, oldest first
+	commits []group.Commits   // as of the last of those
+	again   *loop.Alarm       // for a survey that does not wait for the next
 	surveys uint64
 	known   *survey // the latest that all have answered
 
@@ -74,20 +79,26 @@ type Sweep struct {
 
 type keeper struct {
 	spoollink.Keeper
-	flying int
+	flying, window int // bytes
 }
 
 // New answers homes. It does nothing until StartServing.
 func New(cfg Config) *Sweep {
 	s := &Sweep{cfg: cfg, keepers: []*keeper{{Keeper: cfg.Own}}, eventBytes: map[wire.TopicID]float64{}}
 	s.rate, s.paced = leastRate, loop.NewAlarm(cfg.Loop, s.advance)
+	s.again = loop.NewAlarm(cfg.Loop, s.survey)
 	s.forgetSent()
 	cfg.Network.Serve(cfg.Loop, spoollink.Channel, pass.Siblings(cfg.Trust, cfg.Self, s.accept))
 	return s
 }
 
 // StartServing says that the voter has recovered.
-func (s *Sweep) StartServing() { s.cfg.Loop.Post(func() { s.serving = true }) }
+func (s *Sweep) StartServing() {
+	s.cfg.Loop.Post(func() {
+		s.serving = true
+		s.again.Within(settleFor)
+	})
+}
 
 // Executed takes the next executed block, once History has it.
 func (s *Sweep) Executed(e *state.Executed) {
@@ -102,10 +113,15 @@ func (s *Sweep) Executed(e *state.Executed) {
 		if s.views = append(s.views, e.Lanes); len(s.views) > lateAfter+1 {
 			s.views = slices.Delete(s.views, 0, 1)
 		}
-		if s.serving {
-			s.ask(newSurvey(s.stamp, e.Figures.Commits, e.Lanes, s.views[0]))
-		}
+		s.commits = e.Figures.Commits
+		s.survey()
 	})
+}
+
+func (s *Sweep) survey() {
+	if s.serving && len(s.views) > 0 {
+		s.ask(newSurvey(s.stamp, s.commits, s.views[len(s.views)-1], s.views[0]))
+	}
 }
 
 func (s *Sweep) forgetSent() {
@@ -135,7 +151,9 @@ func (s *Sweep) adopt(v *survey) {
 	}
 	for _, id := range v.Late {
 		for _, r := range slices.Concat(s.sentBefore.Get(id), s.sent.Get(id)) {
-			v.hold(id, r)
+			if r.From = max(r.From, v.shed.Get(id)); !r.Empty() {
+				v.hold(id, r)
+			}
 		}
 	}
 	if s.known != nil {
@@ -162,7 +180,7 @@ func (s *Sweep) advance() {
 	v := s.known
 	switch {
 	case v == nil || len(v.keepers) == 0 || s.busy || s.resting:
-	case slices.ContainsFunc(v.keepers, func(k *keeper) bool { return k.flying >= windowBytes }):
+	case slices.ContainsFunc(v.keepers, func(k *keeper) bool { return k.flying > k.window }):
 	case s.passage == nil:
 		s.plan(urgent)
 	case s.passage.rank == urgent || !s.paced.IsSet():
@@ -196,7 +214,11 @@ func (s *Sweep) plan(r rank) {
 }
 
 func (s *Sweep) step(p *passage) {
-	bytes := min(int64(stepBytes*len(s.known.keepers)), p.budget)
+	var bytes int64
+	for _, k := range s.known.keepers {
+		bytes += int64(k.window / windowSteps)
+	}
+	bytes = min(bytes, p.budget)
 	if p.rank != urgent {
 		bytes = min(bytes, int64(s.rate*pacedStep.Seconds()))
 	}
@@ -248,8 +270,6 @@ func (s *Sweep) deal(stretches []payloads.Stretch) (total int) {
 		i, size := v.keeperOf(one.Lane), spooledSize(one.Rows)
 		steps[i].Stretches, bytes[i], total = append(steps[i].Stretches, one), bytes[i]+size, total+size
 		s.noteSent(one.Lane, one.Range())
-		next := v.holeFrom(one.Lane, one.Range().To)
-		steps[i].More = append(steps[i].More, !next.Empty() && next.From == one.Range().To)
 		mean := s.eventBytes[one.Lane.Topic]
 		s.eventBytes[one.Lane.Topic] = mean + (float64(size)/float64(len(one.Rows))-mean)/meanOver
 	}
