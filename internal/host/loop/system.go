@@ -46,11 +46,14 @@ func newSystem(measures *measure.Set) *System {
 // Named returns l, whose busy time is measured under that name from now on. A simulated
 // loop is never busy, since its functions take no time.
 func Named(l Loop, name string) Loop {
-	if s, ok := l.(*System); ok {
-		s.usage.Store(s.measures.Usage(measure.Loop, name))
+	if n, ok := l.(interface{ SetName(string) }); ok {
+		n.SetName(name)
 	}
 	return l
 }
+
+// SetName is for Named.
+func (s *System) SetName(name string) { s.usage.Store(s.measures.Usage(measure.Loop, name)) }
 
 // Spread returns a function that calls piece with each number below n, on up to half of the
 // processors, and waits for them all. The pieces may only compute, and must share nothing that

@@ -1,6 +1,8 @@
 package simhost
 
 import (
+	"iter"
+	"maps"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -54,6 +56,7 @@ func (u *Usage) ReadFrom(member wire.MemberID) (bytes int) {
 type Step struct {
 	Process *Process // nil for the caller's own code
 	OnLoop  bool
+	Loop    string // the name of that loop, or of the one that it works for
 	Number  uint64 // tells it from all others
 
 	traffic *Traffic // if it is reading a frame
@@ -62,8 +65,11 @@ type Step struct {
 func (w *World) as(s Step, f func()) {
 	w.steps++
 	s.Number = w.steps
-	w.step = s
-	f()
+	if w.step = s; w.Timer == nil {
+		f()
+	} else if took := w.Timer(s, f); s.Process.Machine.Cores != nil {
+		w.spent += took
+	}
 	w.step = Step{}
 }
 
@@ -82,3 +88,6 @@ func (w *World) Checked(signatures int) Step {
 	}
 	return w.step
 }
+
+// All returns the counts of every party so far.
+func (u *Usage) All() iter.Seq2[Party, *Traffic] { return maps.All(u.traffic) }

@@ -49,6 +49,8 @@ type World struct {
 	RoundTrips [][]time.Duration
 	// Log, if set before a process starts, gets that process's log.
 	Log io.Writer
+	// Timer, if set, runs each step, and returns for how much longer than its Costs it holds a core. Only a benchmark may go by real time.
+	Timer func(s Step, run func()) time.Duration
 
 	rand     *rand.Rand
 	now      time.Duration // since Epoch
