@@ -16,6 +16,8 @@ const (
 	eagerGrace = 10 * time.Millisecond
 	// A member is backlogged with more unordered than this, which all might have to pull, or with a bundle that a quorum is not taking.
 	backlogBytes, backlogBundles, backlogAge = 32 << 20, 128, 500 * time.Millisecond
+	// backlogsEvery spaces the looks at every stream for that, since stores finish thousands of writes a second.
+	backlogsEvery = 5 * time.Millisecond
 	// overdraftRate is the eager bundles a second that are pulled of a member that has spent its share.
 	// With none it could have an honest leader replaced, and with no bound its own leader could lift its share.
 	overdraftRate = 4
@@ -99,17 +101,17 @@ func (ss *streams) noteBacklogs() {
 	var members []wire.MemberID
 	var bundles wire.PerMember[int]
 	now := ss.cfg.Loop.Now()
-	for _, id := range ss.ids {
-		s := ss.open[id]
+	for _, s := range ss.rising {
 		next := s.slots[s.Next]
 		if next == nil {
 			continue
 		}
 		count := bundles.Of(s.Member)
 		if *count += len(s.slots); *count > backlogBundles || ss.unordered.Get(s.Member) > backlogBytes || now.Sub(next[0].since) > backlogAge ||
-			ss.window.Crowded(s.Member, id) {
+			ss.window.Crowded(s.Member, s.ID) {
 			members = append(members, s.Member)
 		}
 	}
 	ss.backlogged.Store(&members)
+	ss.backlogsNoted = now
 }

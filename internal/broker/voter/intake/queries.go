@@ -30,8 +30,7 @@ func (in *Intake) Query(from wire.MemberID, q *wire.RelayQuery, reply func(*wire
 
 // hasBundlesOf reports whether a relay has brought bundles that could be executed, and are not yet.
 func (in *Intake) hasBundlesOf(member wire.MemberID, address string) bool {
-	return slices.ContainsFunc(in.streams.ids, func(id wire.StreamID) bool {
-		s := in.streams.open[id]
+	return slices.ContainsFunc(in.streams.rising, func(s *stream) bool {
 		return s.Member == member && s.Address == address && in.relays.moving(s)
 	})
 }
@@ -46,9 +45,11 @@ func (in *Intake) answerQueries() {
 }
 
 func (in *Intake) news(number uint64) *wire.RelayNews {
-	news := &wire.RelayNews{Number: number, Delay: int64(in.relays.window.UsualDelay())}
-	for s := range in.streams.view.All() {
-		news.Streams = append(news.Streams, s.Info())
+	ss := in.streams
+	if ss.infos == nil {
+		for s := range ss.view.All() {
+			ss.infos = append(ss.infos, s.Info())
+		}
 	}
-	return news
+	return &wire.RelayNews{Number: number, Delay: int64(in.relays.window.UsualDelay()), Streams: ss.infos}
 }

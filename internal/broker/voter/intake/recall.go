@@ -49,8 +49,7 @@ func (ss *streams) lose(at payloads.ID, voided func()) {
 		ss.loose[id] = slices.DeleteFunc(loose, there)
 	}
 	reported := false
-	for _, id := range ss.ids {
-		s := ss.open[id]
+	for _, s := range ss.rising {
 		for n, copies := range s.slots {
 			reported = reported || slices.ContainsFunc(copies, func(h *held) bool { return there(h) && h.synced })
 			ss.forget(s, n, there)
@@ -86,8 +85,8 @@ func (ss *streams) drain() (busy uint64) {
 }
 
 func (ss *streams) heldAt(at payloads.ID) (there []*held) {
-	for _, id := range ss.ids {
-		for _, copies := range ss.open[id].slots {
+	for _, s := range ss.rising {
+		for _, copies := range s.slots {
 			for _, h := range copies {
 				if h.at == at {
 					there = append(there, h)
@@ -128,8 +127,7 @@ func (ss *streams) rewrite() {
 	if !ss.writer.stores.haveRoom() {
 		return
 	}
-	for _, id := range ss.ids {
-		s := ss.open[id]
+	for _, s := range ss.rising {
 		for n := s.Next; s.slots[n] != nil; n++ {
 			h := s.slots[n][0]
 			if h.at != s.placed.at { // or its relay would only send it to the same store again

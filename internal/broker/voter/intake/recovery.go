@@ -157,7 +157,7 @@ func (in *Intake) Rewind(height uint64, view control.Streams) {
 		in.backlog.dropAbove(height)
 		in.unfiled.dropAbove(height)
 		in.streams.jump(control.Streams{})
-		in.streams.open, in.streams.ids = map[wire.StreamID]*stream{}, nil
+		in.streams.open, in.streams.rising = map[wire.StreamID]*stream{}, nil
 		in.streams.follow(view)
 	})
 }

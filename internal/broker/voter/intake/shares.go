@@ -164,12 +164,8 @@ func (ss *shares) tick(queueing time.Duration) {
 
 // portion cuts the streams' synced runs down to about checkpoint_bytes, if it must, and reports whether it did.
 // Each stream has an equal share, and keeps its first bundle, so that all brokers' portions overlap.
-func (ss *streams) portion(all []*wire.Holding) (cut bool) {
+func (ss *streams) portion(all []*wire.Holding, total uint64) (cut bool) {
 	settings := ss.cfg.Trust.Cluster().Config.GetSettings()
-	var total uint64
-	for _, h := range all {
-		total += ss.open[wire.StreamID(h.Stream)].holdingBytes
-	}
 	if total <= settings.GetCheckpointBytes() {
 		return false
 	}
