@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	voterSeconds = flag.Duration("voter.for", 2*time.Second, "how long BenchmarkFullSize measures, in simulated time")
+	voterSpan    = flag.Duration("voter.for", 2*time.Second, "how long BenchmarkFullSize measures, in simulated time")
 	voterCores   = flag.Int("voter.cores", 0, "the cores of each voter in BenchmarkFullSize, or 0 for free ones")
 	voterSlower  = flag.Float64("voter.slower", 1, "how many times slower than this machine's those cores are")
 	voterWorkers = flag.Int("voter.workers", 880, "the workers in BenchmarkFullSize, who take most of its time")
@@ -57,7 +57,7 @@ func BenchmarkFullSize(b *testing.B) {
 	before, acked, seconds := c.counts(), c.acked, 0.0
 	c.timeVoters()
 	for b.Loop() {
-		for range *voterSeconds / step {
+		for range *voterSpan / step {
 			was := c.acked
 			c.offer(step)
 			seconds += step.Seconds()
