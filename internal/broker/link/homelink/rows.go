@@ -41,7 +41,7 @@ func (e *RowEncoder) Reset() {
 
 // Name adds what EncodeName gave, and returns the bundle's index.
 func (e *RowEncoder) Name(encoded []byte) uint32 {
-	e.fields = protowire.AppendBytes(protowire.AppendTag(e.fields, bundlesField, protowire.BytesType), encoded)
+	e.fields = appendBytes(e.fields, bundlesField, encoded)
 	e.named++
 	return e.named - 1
 }
@@ -62,21 +62,58 @@ func (e *RowEncoder) Add(index uint32, row *lane.Row, local lane.Event) {
 // Finish returns a message that is good only for sending, and only until Reset.
 func (e *RowEncoder) Finish() *wire.EventRows {
 	for i, column := range e.columns {
-		e.fields = protowire.AppendBytes(protowire.AppendTag(e.fields, firstColumnField+protowire.Number(i), protowire.BytesType), column)
+		e.fields = appendBytes(e.fields, firstColumnField+protowire.Number(i), column)
 	}
 	e.Rest.ProtoReflect().SetUnknown(e.fields)
 	return &e.Rest
 }
 
-// EncodeName takes the chapter of the bundle that was named last.
+// EncodeName returns a wire.RowBundle. It takes the chapter of the bundle that was named last.
 func EncodeName(n payloads.Name, last payloads.Chapter) []byte {
-	b := &wire.RowBundle{Stream: uint64(n.Stream), Number: n.Number, Hash: n.Hash[:], Size: n.Size}
+	const stream, number, hash, size, index, after, height, chapter = 1, 2, 3, 4, 5, 6, 7, 8
+	var room [2*proof.Size + 64]byte
+	b := appendNumber(appendNumber(room[:0], stream, uint64(n.Stream)), number, n.Number)
+	b = appendNumber(appendBytes(b, hash, n.Hash[:]), size, uint64(n.Size))
 	if c := n.Chapter; c != (payloads.Chapter{}) {
-		if b.Index, b.After, b.Height = n.Index, c.After, c.Height; c != last {
-			b.Chapter = n.Chapter.Hash[:]
+		if b = appendNumber(appendNumber(appendNumber(b, index, uint64(n.Index)), after, c.After), height, c.Height); c != last {
+			b = appendBytes(b, chapter, c.Hash[:])
 		}
 	}
-	return wire.Marshal(b)
+	return slices.Clone(b)
+}
+
+func appendNumber(b []byte, field protowire.Number, n uint64) []byte {
+	if n == 0 {
+		return b
+	}
+	return binary.AppendUvarint(append(b, byte(protowire.EncodeTag(field, protowire.VarintType))), n)
+}
+
+func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(b, field, protowire.BytesType), value)
+}
+
+// Run is a wire.HomeRun, which has rows if it has After.
+type Run struct {
+	Lane          lane.ID
+	Cost          uint64
+	Before, After *proof.Hash
+}
+
+// AppendTo adds the run to the fields of a wire.HomeBlock. Each block has thousands, which as messages cost more than their rows.
+func (r Run) AppendTo(b []byte) []byte {
+	const runs, topic, number, cost, hasRows, before, after = 2, 1, 2, 3, 4, 5, 6
+	b = append(b, byte(protowire.EncodeTag(runs, protowire.BytesType)), 0) // a run is under 128 bytes, so its length takes one
+	start := len(b)
+	b = appendNumber(appendNumber(appendNumber(b, topic, uint64(r.Lane.Topic)), number, uint64(r.Lane.Number)), cost, r.Cost)
+	if r.Before != nil {
+		b = appendBytes(b, before, r.Before[:])
+	}
+	if r.After != nil {
+		b = appendBytes(appendNumber(b, hasRows, 1), after, r.After[:])
+	}
+	b[start-1] = byte(len(b) - start)
+	return b
 }
 
 func decodeName(b *wire.RowBundle) payloads.Name {

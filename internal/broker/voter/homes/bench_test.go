@@ -14,9 +14,9 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
-// BenchmarkBlock takes 8 ms of 2 million events a second in 512 lanes, of which a home gathers one in 14.
+// BenchmarkBlock takes 10 ms of 400,000 events a second in 4,096 lanes, of which each of six homes gathers one in ten.
 func BenchmarkBlock(b *testing.B) {
-	const lanes, events = 512, 16000
+	const lanes, events = 4096, 4000
 	log := statetest.New(identitytest.New(7, 1, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes }).Cheap())
 	p, random := log.OpenProducer(0, ""), rand.New(rand.NewPCG(1, 1))
 	execute := func() *state.Executed {
@@ -34,10 +34,18 @@ func BenchmarkBlock(b *testing.B) {
 		}
 		return log.Signed(0, log.Execute(manifests))
 	}
-	previous, v, h := execute(), &Homes{latest: execute(), names: make([][]byte, 50)}, &served{ends: lane.Table[uint64]{}}
-	for n := uint32(0); n < lanes; n += 14 {
-		h.lanes = append(h.lanes, lane.ID{Topic: identitytest.TopicID, Number: n})
+	previous, v := execute(), &Homes{latest: execute(), ownedIn: lane.Table[uint64]{}}
+	for range 6 {
+		v.homes = append(v.homes, &served{ends: lane.Table[uint64]{}})
 	}
+	for n := range uint32(lanes) {
+		id := lane.ID{Topic: identitytest.TopicID, Number: n}
+		if i := random.IntN(10); i < len(v.homes) {
+			v.homes[i].owned, v.homes[i].near = append(v.homes[i].owned, id), append(v.homes[i].near, id)
+		}
+	}
+	v.stale = true
+	v.route()
 
 	var f transport.Frame
 	b.Run("changes", func(b *testing.B) {
@@ -48,8 +56,20 @@ func BenchmarkBlock(b *testing.B) {
 	})
 	b.Run("rows", func(b *testing.B) {
 		for b.Loop() {
-			f.Head = wire.Marshal(v.blockFor(h))
+			v.names = make([][]byte, len(v.latest.Bundles))
+			for _, h := range v.homes {
+				f.Head = wire.Marshal(v.blockFor(h))
+			}
 		}
 		b.ReportMetric(float64(len(f.Head)), "bytes")
+	})
+	b.Run("route", func(b *testing.B) { // while every lane is late
+		for n := range uint32(lanes) {
+			v.kept = append(v.kept, lane.ID{Topic: identitytest.TopicID, Number: n})
+		}
+		for b.Loop() {
+			v.stale = true
+			v.route()
+		}
 	})
 }

@@ -21,26 +21,35 @@ func (v *Homes) route() {
 		return
 	}
 	v.stale = false
+	v.routes++
 	for _, h := range v.homes {
-		h.lanes, h.gathered = append(h.lanes[:0], h.owned...), append(h.gathered[:0], h.near...)
+		h.kept = h.kept[:0]
+		for i := 0; len(v.kept) > 0 && i < len(h.owned); i++ {
+			v.ownedIn.Set(h.owned[i], v.routes)
+		}
 	}
 	// While homes are away, the others do not take on their parts, which might be more than they can gather.
 	parts := max(len(v.homes), len(v.latest.Cluster.Stores(v.cfg.Self)))
 	for _, id := range v.kept {
-		if part := int(id.Number) % parts; part < len(v.homes) && !slices.ContainsFunc(v.homes, func(h *served) bool { return has(h.owned, id) }) {
-			h := v.homes[part]
-			h.lanes, h.gathered = append(h.lanes, id), append(h.gathered, id)
+		if part := int(id.Number) % parts; part < len(v.homes) && v.ownedIn.Get(id) != v.routes {
+			v.homes[part].kept = append(v.homes[part].kept, id)
 		}
 	}
 	for _, h := range v.homes {
-		slices.SortFunc(h.lanes, lane.ID.Compare)
-		slices.SortFunc(h.gathered, lane.ID.Compare)
+		h.lanes, h.gathered = merge(h.lanes[:0], h.owned, h.kept), merge(h.gathered[:0], h.near, h.kept)
 	}
 }
 
-func has(sorted []lane.ID, id lane.ID) bool {
-	_, found := slices.BinarySearchFunc(sorted, id, lane.ID.Compare)
-	return found
+// merge adds the lanes of two lists that are in order, in order.
+func merge(to, a, b []lane.ID) []lane.ID {
+	for len(a) > 0 && len(b) > 0 {
+		if a[0].Compare(b[0]) < 0 {
+			to, a = append(to, a[0]), a[1:]
+		} else {
+			to, b = append(to, b[0]), b[1:]
+		}
+	}
+	return append(append(to, a...), b...)
 }
 
 // findOwned finds the lanes that a home wants for their owner, unless a later home wants that worker.
