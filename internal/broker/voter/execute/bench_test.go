@@ -23,7 +23,7 @@ import (
 // BenchmarkVoter takes blocks of 10 ms from their manifests to their chapters, and gives each stage's time for a block.
 func BenchmarkVoter(b *testing.B) {
 	gc.Floor()
-	for _, c := range []struct{ lanes, batches, events int }{{512, 400, 10}, {512, 400, 50}, {512, 4000, 1}, {4096, 400, 10}} {
+	for _, c := range []struct{ lanes, batches, events int }{{512, 400, 10}, {512, 400, 50}, {512, 4000, 1}, {4096, 400, 10}, {4096, 800, 5}, {4096, 800, 40}} {
 		b.Run(fmt.Sprintf("lanes=%d/batches=%d/events=%d", c.lanes, c.batches, c.events), func(b *testing.B) {
 			log, manifests := manifestsOf(c.lanes, c.batches, c.events)
 			l, draft, took := loop.New(), chapter.NewDraft(nil), map[string]time.Duration{}
@@ -53,10 +53,12 @@ func BenchmarkVoter(b *testing.B) {
 					draft.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: bundles, Grown: o.Grown, HeightHashed: o.HeightHashed, Digests: o.Digests})
 					if o.Checkpoint {
 						_, _, _ = draft.Finish(proof.Hash{})
-						log.Machine.Snapshot().Encode()
 						draft = draft.Next()
 					}
 				})
+				if o.Checkpoint {
+					stage("snapshot", func() { log.Machine.Snapshot().Encode() })
+				}
 			}
 			runtime.ReadMemStats(&after)
 			b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/float64(b.N*c.batches*c.events), "B/event")
