@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -111,6 +112,10 @@ func BenchmarkSnapshot(b *testing.B) {
 		b.Run(fmt.Sprintf("encode/lanes=%d/producers=%d", c.lanes, c.producers), func(b *testing.B) {
 			snapshot := l.Machine.Snapshot()
 			for b.Loop() {
+				b.StopTimer()
+				runtime.GC() // which empties pools, as it does between checkpoints
+				runtime.GC()
+				b.StartTimer()
 				b.ReportMetric(float64(len(snapshot.Encode())), "bytes")
 			}
 		})

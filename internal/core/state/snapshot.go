@@ -66,7 +66,7 @@ func (s *Snapshot) Encode() []byte {
 		}
 		message.Topics = append(message.Topics, &wire.TopicSnapshot{Starts: topic.starts, Ends: topic.ends(), Chains: chains, Splits: topic.splits})
 	}
-	return wire.Encode(message)
+	return wire.EncodeLarge(message)
 }
 
 func (s *Snapshot) producers() *wire.ProducersSnapshot {

@@ -30,6 +30,11 @@ func Encode(m proto.Message) []byte {
 	return slices.Clone(*scratch)
 }
 
+// EncodeLarge is Encode for megabytes, which it measures first so that it never copies them.
+func EncodeLarge(m proto.Message) []byte {
+	return layoutOf(reflect.TypeOf(m)).appendMessage(make([]byte, 0, proto.Size(m)), reflect.ValueOf(m))
+}
+
 var scratches = sync.Pool{New: func() any { return new([]byte{}) }}
 
 // Marshal is quicker than Encode, for bytes that are only parsed, and never hashed or compared.
@@ -121,9 +126,6 @@ func isNumber(kind protoreflect.Kind) bool {
 func (l *layout) appendMessage(b []byte, pointer reflect.Value) []byte {
 	if pointer.IsNil() {
 		return b
-	}
-	if cap(b)-len(b) < len(b)/8 { // append would grow a snapshot's megabytes by only a quarter at a time
-		b = slices.Grow(b, 2*len(b))
 	}
 	fields, m := l.fields, pointer.Elem()
 	for i := range fields {
