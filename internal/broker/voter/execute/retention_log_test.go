@@ -18,7 +18,7 @@ func TestTheLogSumsUpRemovalsAndNamesAHoldOnce(t *testing.T) {
 	r, start := &retentionLog{log: slog.New(slog.NewTextHandler(&text, nil))}, time.Unix(1e9, 0)
 	cluster := identitytest.New(4, 1).Cluster
 	for second := range time.Duration(100) {
-		o := &state.Outcome{Cluster: cluster, Figures: &state.Figures{Groups: []group.Figures{{Name: identitytest.Group, Holding: second >= 70 && second < 80}}}}
+		o := &state.Outcome{Cluster: cluster, Figures: &state.Figures{Groups: []group.Figures{{Name: identitytest.Group, Holding: second >= 70 && second < 80, Holds: []wire.TopicID{identitytest.TopicID}}}}}
 		if second < 10 {
 			o.Removed = []state.Removal{{Topic: "busy", Events: 5, Limit: wire.RetentionLimit_RETENTION_LIMIT_SIZE}}
 		}
