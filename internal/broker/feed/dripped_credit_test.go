@@ -35,12 +35,12 @@ func TestAnOwnerCannotMakeADebtByDrippingCredit(t *testing.T) {
 func TestAFeedOwesALaneThatItSendsMoreSlowlyThanItGrew(t *testing.T) {
 	for name, test := range map[string]struct {
 		readTime time.Duration
-		oneFrame bool // the owner takes one frame every 125 ms, and so is being read for at each survey
+		between  uint64 // the weight that the owner allows, but for a moment every 125 ms, which takes in each survey
 		owes     bool
 	}{
 		"it trickles":                      {readTime: 100 * ms, owes: true},
 		"it gains a little":                {readTime: 40 * ms},
-		"its owner takes frames by choice": {readTime: 40 * ms, oneFrame: true},
+		"its owner takes frames by choice": {readTime: 40 * ms, between: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var told []*wire.Debt
@@ -59,10 +59,10 @@ func TestAFeedOwesALaneThatItSendsMoreSlowlyThanItGrew(t *testing.T) {
 			}
 			r.RunFor(100 * ms)
 			for range 48 {
-				if test.oneFrame {
-					p.send(&wire.FeedUp{MostWeight: new(r.feed.consumers[0].weight + 1)})
-				}
-				r.RunFor(120 * ms) // and the send takes five
+				p.send(&wire.FeedUp{MostWeight: new(uint64(0))})
+				r.RunFor(30 * ms)
+				p.send(&wire.FeedUp{MostWeight: &test.between})
+				r.RunFor(85 * ms) // and each send takes five
 			}
 			if len(told) > 0 != test.owes {
 				t.Fatalf("the feed owes %v", told)
