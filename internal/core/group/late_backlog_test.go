@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // Full links keep every worker behind, and bring some lanes nothing at all.
@@ -87,14 +86,35 @@ func TestACallThatHangsAfterAnOutageIsNotCoveredByItsWorkersOtherLanes(t *testin
 
 // It looks like a slow Kafka consumer, which TestWorkersThatGoThroughABacklogLaneByLaneKeepTheirLanes protects.
 func TestAWorkerThatGainsLaneByLaneCannotKeepTheLastStanding(t *testing.T) {
-	known.Bug(t)
 	stood := afterOutage(t, func(lanes []*wire.Grant, c *crowd) habit {
 		return func(lane uint32, committed, end uint64) (uint64, bool) {
 			turn := 1 + int(c.env.Elapsed/int64(time.Second)/2)%(len(lanes)-1)
 			return min(end, committed+uint64(oneIf(lane == lanes[turn].Lane)*len(lanes))*5*usualRate/2), false
 		}
 	})
-	if stood > afterOutageBound {
-		t.Errorf("it stood for %v", stood)
+	if t.Logf("it stood for %v", stood); stood > afterOutageBound {
+		t.Errorf("the bound is %v", afterOutageBound)
+	}
+}
+
+func TestASlowWorkerHandsOverLanesThatWaitBehindItsOthersAndIsNotBlamed(t *testing.T) {
+	t.Parallel()
+	var fleet *crowd
+	stood := afterOutage(t, func(lanes []*wire.Grant, c *crowd) habit {
+		fleet = c
+		owner := c.of(6)[0]
+		return func(lane uint32, committed, end uint64) (uint64, bool) {
+			for _, g := range slices.Backward(c.grants(owner.client)) {
+				if g.Lane > lane && c.ends[g.Lane]-c.lanes()[g.Lane].Committed > 10*usualRate {
+					return committed, true
+				}
+			}
+			return min(end, committed+uint64(len(lanes))*5*usualRate/2), true
+		}
+	})
+	fleet.run(time.Minute)
+	taken := fleet.moves(wire.Cause_CAUSE_STALL) + fleet.moves(wire.Cause_CAUSE_DEADLINE)
+	if t.Logf("it stood for %v", stood); stood > afterOutageBound || taken > 0 || len(fleet.describe().Penalties) > 0 {
+		t.Errorf("%d lanes were taken, and the penalties are %v", taken, fleet.describe().Penalties)
 	}
 }

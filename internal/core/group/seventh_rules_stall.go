@@ -44,6 +44,11 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 		case found.Finding < stall.Slipping:
 		case !c.othersPresent(l.Member):
 			takeForColleague(g, env, number, found.Grace, c)
+		case found.Finding == stall.Queued:
+			if l.Moving == wire.Cause_CAUSE_NONE { // a slow worker hands it over, and a hostile one must or stall
+				g.askToGiveUp(env, l, wire.Cause_CAUSE_LOAD)
+				l.Target = 0
+			}
 		default:
 			if !found.Innocent {
 				v.late, v.overdue = true, v.overdue+oneIf(age(env, l) >= stallAge)
@@ -67,7 +72,7 @@ func followTurns(g *group, l *wire.GroupLaneState, found stall.Finding, memberWo
 	case len(l.Turns) > 0 && (found == stall.OnTime || found == stall.Shared && l.Clock.Taken == 0):
 		l.Turns, l.TurnOver, g.unsettled = nil, asked, true // the assignor may have been overruled
 	case found >= stall.Slipping:
-		if l.TurnOver = found == stall.Stalled || !memberWorks; len(l.Turns) == 0 {
+		if l.TurnOver = found > stall.Slipping || !memberWorks; len(l.Turns) == 0 {
 			l.Turns = []uint32{l.Member}
 		}
 	}

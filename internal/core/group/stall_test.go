@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // An attack is what members 5 and 6 do before each block.
@@ -290,7 +289,6 @@ func TestFloodingAFewLanesOfOtherMembersIsNoCover(t *testing.T) {
 }
 
 func TestAFloodThatSlowsOtherMembersLanesIsNoCover(t *testing.T) {
-	known.Bug(t)
 	floodForCover(t, usualRate*11/10, func(*wire.Cluster) {})
 }
 

@@ -17,7 +17,7 @@ const (
 	SumScale = 256
 
 	// patience is how many stall ages an owner has with a lane that stays as late as it is, whose offer is in doubt,
-	// or that it passes over in a backlog.
+	// or that waits behind its others in a backlog.
 	patience = 8
 	// hungAges is how many a worker has that stands still in most of its lanes, if it can harm only its own member.
 	hungAges = 2
@@ -100,6 +100,7 @@ const (
 	Shared         // it is late as most lanes are, and gets its part of the work
 	Late
 	Slipping
+	Queued // it has long waited behind its worker's other lanes, while other members have caught up
 	Stalled
 )
 
@@ -184,16 +185,19 @@ func (r Review) noteBacklog(l *Lane) {
 // judge moves a late lane's clock.
 func (s *survey) judge(l *Lane) Verdict {
 	c := l.Clock
-	shared, catchesUp := s.excuses(l), (s.AfterOutage || s.Now < c.BacklogUntil) && s.gains(l)
+	shared, inBacklog := s.excuses(l), s.AfterOutage || s.Now < c.BacklogUntil
+	// A lane is queued if only its worker's others gain. Many go through a backlog lane by lane.
+	gains := inBacklog && s.gains(l)
+	queued := inBacklog && !gains && s.workerGains(l)
 	switch {
 	case l.Worker == 0:
 		return Verdict{Finding: Late}
 	case shared || l.Offer == Withheld:
 		s.noteBacklog(l)
 		c.Run -= s.Passed
-	case catchesUp && !s.passedOver(l):
+	case gains || queued && (s.AfterOutage || s.alone(l)) && !s.passedOver(l):
 		c.Run -= s.Passed
-	case catchesUp || l.Offer == Doubtful:
+	case queued || l.Offer == Doubtful:
 		c.Run += s.Passed / patience
 	default:
 		c.Run += min(l.Age-c.Age+s.Passed/patience, s.Passed)
@@ -214,8 +218,10 @@ func (s *survey) judge(l *Lane) Verdict {
 		v.Finding = Stalled
 	case over >= v.Grace: // a handoff is never called off, so it had the grace to catch up in
 		v.Finding, v.Grace = Stalled, 0
+	case c.Run >= s.StallAge/2 && queued && l.Offer == Offered && s.Now-l.WorkerSince >= patience*s.StallAge/2:
+		v.Finding, v.Innocent = Queued, true
 	case c.Run >= s.StallAge/2:
-		v.Finding = Slipping
+		v.Finding, v.Innocent = Slipping, v.Innocent || queued
 	}
 	return v
 }
@@ -258,11 +264,15 @@ func (r Review) standing(l *Lane) int64 {
 	return min(l.Age, r.Now-max(l.Clock.AdvancedAt, l.WorkerSince))
 }
 
-// gains reports whether a lane, or else its worker, gets through more than comes.
+// gains reports whether a lane gets through more than comes.
 // A burst stays in a lane's moving sum, so the latest count will do too.
 func (s *survey) gains(l *Lane) bool {
+	return l.pace() > min(l.Load, SumScale*SumDecay*l.Arrived) && !s.neglected(l)
+}
+
+func (s *survey) workerGains(l *Lane) bool {
 	w := s.workers[l.Worker]
-	return l.pace() > min(l.Load, SumScale*SumDecay*l.Arrived) && !s.neglected(l) || w.pace > w.load+w.load/slowPace && s.toils(w)
+	return w.pace > w.load+w.load/slowPace && s.toils(w)
 }
 
 // passedOver reports whether a lane stands still while its worker advances most of its late ones.

@@ -20,6 +20,8 @@ type survey struct {
 	working bool
 	// sharedUntil is the age up to which lateness is nobody's fault, or 0.
 	sharedUntil int64
+	// sharedPart is the most of a member's lanes that it covers, in thousandths.
+	sharedPart int
 }
 
 // tally counts the lanes of a member or a worker.
@@ -32,6 +34,9 @@ type tally struct {
 	slow                  int   // those behind that are not busy, since anyone who may write can flood a few
 	swamped               bool  // some late one is busy
 }
+
+// partBehind is in thousandths.
+func (t tally) partBehind() int { return 1000 * t.behind / max(t.active, 1) }
 
 func (r Review) survey(lanes []Lane) *survey {
 	s := &survey{Review: r, members: make([]tally, len(r.Members)), workers: map[uint64]tally{}, few: max(1, len(lanes)/fewLanes)}
@@ -117,6 +122,7 @@ func middleLoad(lanes []Lane) uint64 {
 // findShared takes lateness for nobody's fault if an honest member has it and no honest one is known to be free of it, or if nobody is.
 func (s *survey) findShared() {
 	var ages []int64
+	var parts []int
 	keepingUp, spare := 0, 0
 	for member, t := range s.members {
 		m := s.Members[member]
@@ -125,7 +131,7 @@ func (s *survey) findShared() {
 		}
 		switch {
 		case 2*t.behind > t.active || t.slow > s.few:
-			ages = append(ages, t.oldest)
+			ages, parts = append(ages, t.oldest), append(parts, t.partBehind())
 		case t.active > 0:
 			keepingUp++
 		case m.Workers > 0 && !m.HeldBack:
@@ -134,17 +140,20 @@ func (s *survey) findShared() {
 	}
 	if len(ages) > s.Faulty && keepingUp <= s.Faulty || len(ages) > 0 && keepingUp+spare == 0 {
 		slices.Sort(ages)
-		s.sharedUntil = 2*ages[max(0, len(ages)-1-s.Faulty)] + s.StallAge
+		slices.Sort(parts)
+		honest := max(0, len(ages)-1-s.Faulty)
+		s.sharedUntil, s.sharedPart = 2*ages[honest]+s.StallAge, 2*parts[honest]
 	}
 }
 
-// excuses reports whether a lane is late only as all are. That is no cover for one that
-// an idle worker neglects while the others work, or that is twice as late as theirs. A group's only member shares it if all its workers do.
+// excuses reports whether a lane is late only as all are. That is no cover for one that an idle worker neglects while the others work, for one
+// that is twice as late as theirs, or for a member that is behind in twice their part of its lanes. A group's only member shares it if all its workers do.
 func (s *survey) excuses(l *Lane) bool {
 	if s.alone(l) {
 		return s.lateWorkers >= s.Members[l.Member].Workers
 	}
-	return l.Age <= s.sharedUntil && (!s.working || !s.neglected(l) || s.toils(s.workers[l.Worker]))
+	asOthers := l.Age <= s.sharedUntil && (s.members[l.Member].partBehind() <= s.sharedPart || s.hasFew(l))
+	return asOthers && (!s.working || !s.neglected(l) || s.toils(s.workers[l.Worker]))
 }
 
 // toils reports whether a worker does a fair part of the usual work. Many go through a backlog lane by lane.
