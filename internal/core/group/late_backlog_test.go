@@ -114,7 +114,7 @@ func TestASlowWorkerHandsOverLanesThatWaitBehindItsOthersAndIsNotBlamed(t *testi
 	})
 	fleet.run(time.Minute)
 	taken := fleet.moves(wire.Cause_CAUSE_STALL) + fleet.moves(wire.Cause_CAUSE_DEADLINE)
-	if t.Logf("it stood for %v", stood); stood > afterOutageBound || taken > 0 || len(fleet.describe().Penalties) > 0 {
+	if t.Logf("it stood for %v", stood); stood > 45*time.Second || taken > 0 || len(fleet.describe().Penalties) > 0 {
 		t.Errorf("%d lanes were taken, and the penalties are %v", taken, fleet.describe().Penalties)
 	}
 }
