@@ -15,9 +15,9 @@ The goals were that no healthy worker loses a lane in a backlog or to any f brok
 
 ## What sources say
 
-A source *owes* an owner a lane's next event once the owner has waited a second for it, at one offset, with credit and a clear connection (`feed/debts.go`). It owes nothing to one that has just asked anew, or whose member has it read old events for a reader or another own group. So a worker cannot make a debt by not reading, or by crowding its own member's share.
+A source *owes* an owner a lane's next event once it has put the lane a second further behind, by stopping or [by trickling](../bugs/groups/trickling-sources.md), while the owner had credit and a clear connection (`feed/debts.go`). It owes nothing to one that has just asked anew, or whose member has it read old events for a reader or another own group. So a worker cannot make a debt by not reading, or by crowding its own member's share.
 
-Stores tell their voter, which states the debts twice a second in the request that also calls workers silent (`presence/debts.go`). A statement counts for 2 s. Execution counts a debt only if its offset is the lane's committed one, since an owner that has yet to commit what it was sent is not waiting.
+Stores tell their voter, which states the debts twice a second in the request that also calls workers silent (`presence/debts.go`). A statement counts for 2 s. Execution counts a debt only if the owner has committed what that source had sent 2 s before, and nothing that it has yet to send.
 
 | Brokers that owe the first uncommitted event | The event is | The lane's clock |
 |---|---|---|
@@ -33,7 +33,7 @@ A broker is short while it owes events to over f of the group's members, or to a
 
 **No f brokers make an honest worker look stalled.** If the event counts as offered, either at most f honest brokers owe it or are short, or none of the worker's honest sources owes it. In the first case f+1 honest brokers have sent it or have room to. In the second only liars hold it up. A worker turns to spares after 2 s of a holdup, which is under half the default stall age, though it waits longer while sources say that they ration it.
 
-Nothing is sent or kept while no owner waits. A debt takes about 7 bytes a lane and 7 a worker. With 4,096 lanes and 3,000 workers, each waiting at three of seven brokers, a statement has about 21 KB. One lists at most 8,192 lanes, which members share evenly.
+Nothing is sent or kept while no owner waits. A debt takes about 8 bytes a lane and 9 a worker. With 4,096 lanes and 3,000 workers, each waiting at three of seven brokers, a statement has about 26 KB. One lists at most 8,192 lanes, which members share evenly.
 
 ## The clock
 
@@ -41,8 +41,8 @@ A lane is late from half the stall age, and has a clock from then until it is on
 
 Sources cannot tell whether a handler is slow for a good reason. So the clock also runs back in two cases, neither of which f members can bring about:
 
-1. **Lateness is shared,** because over f members are behind and at most f keep up, or all are behind. That covers an outage of a database, and an overloaded group. It does not cover a lane that is twice as late as an honest member's, or one that, like its worker's lanes together, gets under an eighth of the usual work while others work.
-2. **The lane has a backlog that is nobody's fault, and it or its worker gains.** It has one after it was withheld, shared lateness, or had no owner, and just after an outage. That lasts four times the lane's age then, and at least eight stall ages. If the lane stands still while its worker advances most of its late ones, [its call may hang](../bugs/groups/hung-call-in-backlog.md), and its clock runs at an eighth of the pace.
+1. **Lateness is shared,** because over f members are behind and at most f keep up, or all are behind. That covers an outage of a database, and an overloaded group. It does not cover a member that is behind in twice the part of its lanes that an honest one is, a lane that is twice as late as an honest member's, or one that, like its worker's lanes together, gets under an eighth of the usual work while others work.
+2. **The lane has a backlog that is nobody's fault, and it or its worker gains.** It has one after it was withheld, shared lateness, or had no owner, and just after an outage. That lasts four times the lane's age then, and at least eight stall ages. If only its worker gains, [its clock runs at an eighth of the pace](../bugs/groups/hung-call-in-backlog.md), and the owner is asked for it without blame after four stall ages. Just after an outage, or in a group of one member, that holds only for a lane that stands still while its worker advances most of its late ones.
 
 ### Why three stall ages
 
@@ -103,14 +103,12 @@ These demanded the patience that the bound forbids.
 - `TestNoFloodHasAnHonestMemberBlamed` succeeds `TestNoFloodHasAnHonestMemberBlamedOrTakesALaneWithinItsPatience`. It, `TestHonestTroubleIsNotPunished`, `TestAFloodedLaneMovesOnWithoutItsMemberBeingHeldBack` and `TestALaneThatNobodyCanAdvanceBlamesNobodyAndMovesEverLess` allow a hard lane's first f+1 moves, and still allow no blame.
 - `TestSlowPollCostsALaneAndItsCommitOnlyPastTheStallAge` succeeds `TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline`.
 - `TestLanesAreOnTimeSoonAfterAnAttackAndStaySo` allows workers that flap just under the limit 21 s, where it allowed 15. In return, none of their events may wait a stall age.
-- Three tests and one case of the earlier judge's excuses now run only under the sixth rules. That case is also a marked limit of the seventh. Four tests of workers, which are about sessions and deadlines, have a stall age of two minutes.
+- Three tests and one case of the earlier judge's excuses now run only under the sixth rules. The seventh have since passed that case too. Four tests of workers, which are about sessions and deadlines, have a stall age of two minutes.
 
 ## What it costs, and what remains
 
 - A call or a Kafka poll that takes longer than the stall age is cut off, where one such lane used to have 40 s. Java's default consumer can take 8 s to its first commit in a new lane, so its group needs a stall age of 10 s. A flooded lane moves f+1 times in its first 20 s, where it used to stay for 80.
-- After an outage or shared lateness, a hostile worker that gains on its other lanes one by one can leave one standing for as long as the backlog may last.
-- Sources that send a lane more slowly than its events arrive, but about once a second or more, [state no debt that counts](../bugs/groups/trickling-sources.md), and a healthy owner loses it.
 - While honest brokers are short, one hostile broker can give its workers eight stall ages.
-- A writer whose flood really slows over f members' other lanes makes lateness shared. Hostile owners may then be twice as late as those.
+- A writer whose flood really slows over f members' other lanes makes lateness shared. Hostile owners may then be twice as late as those, in twice the part of their lanes.
 - A member that rewinds many of its own lanes at an honest source can slow its others there. With f hostile brokers that would make them withheld. No test tries it.
 - A member that replays history while its workers wait for old events has no debts stated, and so only the two other excuses.

@@ -93,7 +93,7 @@ It ran `3f64eb58` once through each scenario. Other tenants took 69 to 105 cores
 
 The worst day failed in two ways. Healthy workers lost 6 of 4,096 lanes, 13 to 16 s after the kill ended, two for stalling and four at a deadline. Those belonged to four workers, which were still making calls, with gaps of a second, and the lanes' heirs were as late or later. So the sources were probably slow. A source that trickles states no debt, since that takes a whole second at one offset. [A test shows that this costs lanes](../bugs/groups/trickling-sources.md), though the records cannot prove that it cost these.
 
-And the lab never counted hostile workers as contained, since up to a quarter of all lanes had an event uncommitted for a second throughout, even while delivery's p99 was 150 ms. That count rose and fell every 9 s, which looks like commits that come about a second apart, and not like hostile workers. The lanes that those had made late fell from 238 to none within 12.5 s. The check is unchanged.
+And the lab never counted hostile workers as contained, since up to a quarter of all lanes had an event uncommitted for a second throughout, even while delivery's p99 was 150 ms. That count rose and fell every 9 s, which looks like commits that come about a second apart, and not like hostile workers. The lanes that those had made late fell from 238 to none within 12.5 s. [The check was wrong](../bugs/testing/rare-commits-passed-for-rogues.md), and has been replaced.
 
 In every upset but the late start, events waited to be acknowledged and not to be delivered, so appends are now the limit. They drain at 490,000 to 620,000/s, while voters' loops for execution, intake and order reach 0.9 of a core. Even before the rush, one honest voter fell so far behind that it twice took a checkpoint from its peers.
 

@@ -10,9 +10,20 @@
 
 **Test.** `TestACallThatHangsAfterAnOutageIsNotCoveredByItsWorkersOtherLanes`.
 
-**What remains.** Both of these are marked as bugs.
+## Two more ways, and their fixes
 
-- A hostile worker can go lane by lane on purpose. One kept a lane standing for 121 s after that outage, and the rule allows four times the backlog's age (`TestAWorkerThatGainsLaneByLaneCannotKeepTheLastStanding`).
-- A flood that slows other lanes at over f members covers hostile workers for as long as it lasts. The sixth rules contained them within 30 s (`TestAFloodThatSlowsOtherMembersLanesIsNoCover`).
+**A hostile worker could go lane by lane on purpose.** One kept a lane standing for 121 s after that outage, and the rule allowed four times the backlog's age. Nothing tells it from a slow Kafka consumer, so both are now treated alike, and neither is blamed at first. Once lateness is no longer shared, a lane that only its worker's others carry has its clock run at an eighth of the pace. After four stall ages the owner is asked to hand it over for load. If it does not, the lane stalls after eight.
+
+**A flood that slowed other lanes at over f members covered hostile workers for as long as it lasted.** Shared lateness now covers a member only while it is behind in at most twice the part of its lanes that an honest one is, or in a few.
+
+| Case in the model | Before | After |
+|---|---|---|
+| The hostile worker's lane stands for (`TestAWorkerThatGainsLaneByLaneCannotKeepTheLastStanding`) | 121 s | 58 s |
+| A slow, honest worker's does, and none is taken (`TestASlowWorkerHandsOverLanesThatWaitBehindItsOthersAndIsNotBlamed`) | 67 s | 33 s, with four moves for load |
+| Hostile workers keep 5% of lanes late beside the flood (`TestAFloodThatSlowsOtherMembersLanesIsNoCover`) | The whole minute | 11.4 s |
+
+**An attempt that failed.** Leaving the lanes of flooded workers out of shared lateness contained nobody, and had honest workers blamed in `TestAFloodDuringAnUnevenBacklogCostsHonestWorkersNoLane` and `TestLatenessInAThirdOfMostMembersLanesIsExcusedThoughKeysAreUneven`.
+
+**What remains.** While an honest member is really behind, a hostile one can be twice as late, in twice the part of its lanes. If that is half of the honest one's, it is all of the hostile one's. A lane's clock still runs back for the first while after an outage of the cluster.
 
 **Found by** a tester, a model that did not write the code.
