@@ -25,11 +25,26 @@ func NewTree(leaves []Hash) Tree {
 	width := 1 << bits.Len(uint(max(len(leaves), 1)-1))
 	nodes := make([]Hash, 2*width)
 	copy(nodes[width:], leaves)
-	for i := width - 1; i > 0; i-- {
-		nodes[i] = parent(&nodes[2*i], &nodes[2*i+1])
+	for level, used := 1, len(leaves); width > 1; level++ {
+		width, used = width/2, (used+1)/2
+		for i := width; i < 2*width; i++ {
+			if i < width+used {
+				nodes[i] = parent(&nodes[2*i], &nodes[2*i+1])
+			} else {
+				nodes[i] = padding[level]
+			}
+		}
 	}
 	return Tree{nodes}
 }
+
+// padding has the node of each level that is over no leaf.
+var padding = func() (nodes [maxDepth]Hash) {
+	for level := 1; level < maxDepth; level++ {
+		nodes[level] = parent(&nodes[level-1], &nodes[level-1])
+	}
+	return nodes
+}()
 
 // Change gives the leaf at Index a new hash.
 type Change struct {

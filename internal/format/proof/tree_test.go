@@ -128,3 +128,24 @@ func TestPeaksGiveTheRootOfEveryPrefix(t *testing.T) {
 		}
 	})
 }
+
+func TestPaddingIsTheSameAsZeroLeaves(t *testing.T) {
+	var leaves []proof.Hash
+	for count := range 70 {
+		padded := make([]proof.Hash, 1<<bits.Len(uint(max(count, 1)-1)))
+		if copy(padded, leaves); !reflect.DeepEqual(proof.NewTree(leaves), proof.NewTree(padded)) {
+			t.Fatalf("the trees of %d leaves differ", count)
+		}
+		leaves = append(leaves, proof.Hash{byte(count), 1})
+	}
+}
+
+// BenchmarkNewTree builds those of bundles with 1 to 256 results.
+func BenchmarkNewTree(b *testing.B) {
+	leaves := make([]proof.Hash, 256)
+	for b.Loop() {
+		for count := range leaves {
+			proof.NewTree(leaves[:count+1])
+		}
+	}
+}
