@@ -94,11 +94,17 @@ func (l *localRun) play(ctx context.Context, s *scenario.Scenario) error {
 		dir: filepath.Join(dir, "plan"), host: place.Hosts[0], profile: l.profile,
 		data: filepath.Join(dir, "data"), out: cmp.Or(l.out, filepath.Join(dir, "out")),
 	}
+	fmt.Fprintln(os.Stderr, s.Summary())
+	if s.Cluster.Chapters > 0 {
+		fmt.Fprintf(os.Stderr, "writing a past of %d chapters\n", s.Cluster.Chapters)
+	}
 	plan, err := run.Lay(role.dir, s, place)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(os.Stderr, s.Summary())
+	if err := (&run.Host{Plan: plan, Name: role.host, Data: role.data}).Inherit(); err != nil {
+		return failed(err)
+	}
 	role.start = time.Now().Unix() + 1
 	if err := role.play(ctx); err != nil {
 		return err
