@@ -1,6 +1,8 @@
 package bundlelog
 
 import (
+	"slices"
+
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/storage/segment"
@@ -28,15 +30,21 @@ type Filed struct {
 // Add counts one more bundle.
 func (f Filed) Add(p Place) Filed { return Filed{f.Bytes + p.padded(), max(f.Largest, p.padded())} }
 
+// usesNow returns a copy, so that no append waits for a walk over every segment.
+func (l *Log) usesNow() (_ uses, settled Place) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.uses), l.settled()
+}
+
 // Deadest returns the segment that is most worth emptying, or 0 while all together waste little.
 func (l *Log) Deadest(filed map[uint64]Filed, low bool) (number uint64) {
 	all, cutsEnds := l.series.All(), low && l.onSmallDisk()
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	uses, settled := l.usesNow()
 	var allDead, allLive int64
 	var worst float64
 	for i, seg := range all {
-		u, f := l.uses[seg.Number], filed[seg.Number]
+		u, f := uses.of(seg.Number), filed[seg.Number]
 		live := min(f.Bytes+u.loosePages, seg.Size)
 		allLive += live
 		// An end that was too short for the next bundle would be as short after a copy, unless it is cut off.
@@ -44,7 +52,7 @@ func (l *Log) Deadest(filed map[uint64]Filed, low bool) (number uint64) {
 		if cutsEnds {
 			dead = seg.Size - live
 		}
-		switch settled := l.settled(); {
+		switch {
 		case low && seg.Number == settled.Segment && live <= maxWrite: // no append will fill it
 			dead = max(int64(settled.Offset)-live, 0)
 		// While appends go on, retention is on its way through the oldest, and will free it for nothing.
@@ -79,10 +87,9 @@ func (l *Log) Leave(number uint64) error {
 // BytesThrough returns those of the segments that Trim would release at a floor.
 func (l *Log) BytesThrough(floor uint64) (bytes int64) {
 	all := l.series.All()
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	uses, settled := l.usesNow()
 	for _, seg := range all {
-		if u := l.uses[seg.Number]; seg.Number < l.settled().Segment && u.lastHeight <= floor && u.loose == 0 {
+		if u := uses.of(seg.Number); seg.Number < settled.Segment && u.lastHeight <= floor && u.loose == 0 {
 			bytes += seg.Size
 		}
 	}
@@ -103,7 +110,5 @@ func (l *Log) Copy(bundles []*batch.Bundle, height uint64) (places []Place, err 
 func (l *Log) Vacate(number uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	u := l.uses[number]
-	u.lastHeight = 0
-	l.uses[number], l.sparse = u, number
+	l.uses.edit(number).lastHeight, l.sparse, l.expiry.due = 0, number, append(l.expiry.due, number)
 }

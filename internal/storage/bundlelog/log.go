@@ -85,19 +85,13 @@ type Log struct {
 	loose   map[batch.Ref]Place
 	remains map[batch.Ref]Place // of those that were loose, and are damaged
 	warm    map[Place][]byte    // loose bundles that Open read, until a replay takes them
-	uses    map[uint64]use      // by segment
-	writing []Place             // where each unfinished write starts
-	tail    Place               // where the next write may start
-	expired uint64              // the last segment whose chapters have all gone
-	sparse  uint64              // one that only a few loose bundles keep, or 0
+	uses    uses
+	expiry  expiry
+	writing []Place // where each unfinished write starts
+	tail    Place   // where the next write may start
+	expired uint64  // the last segment whose chapters have all gone
+	sparse  uint64  // one that only a few loose bundles keep, or 0
 	failed  error
-}
-
-// use is what keeps a segment.
-type use struct {
-	loose      int64 // bytes
-	loosePages int64 // those bytes, with each bundle padded as if it were written alone
-	lastHeight uint64
 }
 
 func (l *Log) hold(ref batch.Ref, p Place) {
@@ -116,16 +110,14 @@ func (l *Log) drop(ref batch.Ref) {
 }
 
 func (l *Log) count(p Place, sign int64) {
-	u := l.uses[p.Segment]
+	u := l.uses.edit(p.Segment)
 	u.loose += sign * (frameOverhead + int64(p.Size))
 	u.loosePages += sign * p.padded()
-	l.uses[p.Segment] = u
 }
 
 func (l *Log) keep(number, height uint64) {
-	u := l.uses[number]
+	u := l.uses.edit(number)
 	u.lastHeight = max(u.lastHeight, height)
-	l.uses[number] = u
 }
 
 // Loose returns the bundles that are on disk and in no written chapter, in order.
@@ -185,33 +177,6 @@ func (l *Log) Loosen(filed map[batch.Ref]Place) {
 	for ref, p := range filed {
 		l.mu.Lock()
 		l.hold(ref, p)
-		l.mu.Unlock()
-	}
-}
-
-// Trim releases the segments that no loose bundle and no chapter above floor needs. One with a damaged
-// bundle, which peers may need pieces of, stays until a later one expires. It does not block.
-func (l *Log) Trim(floor uint64) {
-	for step := range slices.Chunk(l.series.All(), lockedStep) {
-		l.mu.Lock()
-		for _, seg := range step {
-			u := l.uses[seg.Number]
-			if seg.Number >= l.settled().Segment || u.lastHeight > floor {
-				continue
-			}
-			if u.lastHeight > 0 {
-				l.expired = max(l.expired, seg.Number)
-			}
-			if seg.Number > l.expired && l.hasRemains(seg.Number) {
-				continue
-			}
-			if u.loose == 0 {
-				delete(l.uses, seg.Number)
-				l.series.Release(seg.Number)
-			} else if seg.Number < l.expired && u.loose <= seg.Size/2 {
-				l.sparse = seg.Number
-			}
-		}
 		l.mu.Unlock()
 	}
 }

@@ -48,7 +48,7 @@ func Open(cfg Config) (*Log, error) {
 		return nil, err
 	}
 	largest := min(max(disk.RoundUp(diskSize/fewestSegments), MinSegment), maxSegment)
-	l := &Log{excerpts: newTurns(), wholes: newTurns(), fs: cfg.FS, loose: map[batch.Ref]Place{}, remains: map[batch.Ref]Place{}, uses: map[uint64]use{}, warm: map[Place][]byte{}}
+	l := &Log{excerpts: newTurns(), wholes: newTurns(), fs: cfg.FS, loose: map[batch.Ref]Place{}, remains: map[batch.Ref]Place{}, warm: map[Place][]byte{}}
 	l.series = segment.Open(segment.Config{
 		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, KeptToGrow: keptToGrow, Shape: disk.File.Allocate, Fits: cfg.Fits, Squeezed: cfg.Squeezed,
 	}, cfg.Names)
@@ -162,15 +162,16 @@ func (l *Log) Resync() error {
 // some filed bundles were discarded already. It does not block.
 func (l *Log) Manifest(filed []batch.Ref) *wire.BundleManifest {
 	l.mu.Lock()
-	settled, loose, uses := l.settled(), maps.Clone(l.loose), maps.Clone(l.uses)
+	settled, loose, uses := l.settled(), maps.Clone(l.loose), slices.Clone(l.uses)
 	l.mu.Unlock()
 	for _, ref := range filed {
 		delete(loose, ref)
 	}
 
-	m := &wire.BundleManifest{ScanSegment: settled.Segment, ScanOffset: settled.Offset, Segments: slices.Sorted(maps.Keys(uses))}
-	for _, number := range m.Segments {
-		m.LastHeights = append(m.LastHeights, uses[number].lastHeight)
+	m := &wire.BundleManifest{ScanSegment: settled.Segment, ScanOffset: settled.Offset}
+	m.Segments, m.LastHeights = make([]uint64, len(uses)), make([]uint64, len(uses))
+	for i, u := range uses {
+		m.Segments[i], m.LastHeights[i] = u.number, u.lastHeight
 	}
 	for _, ref := range slices.SortedFunc(maps.Keys(loose), batch.Ref.Compare) {
 		p := loose[ref]

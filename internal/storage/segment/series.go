@@ -55,10 +55,11 @@ type Series struct {
 	files    []Segment  // by number; those above active are empty and ready
 	active   uint64
 	newest   uint64
-	used     int64 // total size of files
-	released []Segment
-	paced    int64 // the size that recent writing calls for
-	tends    int   // since the last Advance
+	used     int64     // total size of files
+	released []Segment // smallest first
+	spare    int64     // total size of those
+	paced    int64     // the size that recent writing calls for
+	tends    int       // since the last Advance
 }
 
 // Open finds the series among a folder's names. Call Resume before writing.
@@ -91,10 +92,14 @@ func (s *Series) Resume(active uint64) {
 }
 
 // All returns the files that are not released, in order.
-func (s *Series) All() []Segment {
+func (s *Series) All() []Segment { return s.After(0) }
+
+// After returns those of them that are above a number.
+func (s *Series) After(number uint64) []Segment {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Clone(s.files)
+	i, _ := s.search(number + 1)
+	return slices.Clone(s.files[i:])
 }
 
 // IsOldest reports whether every file before a number is released.
@@ -116,10 +121,7 @@ func (s *Series) Newest() uint64 {
 func (s *Series) Bytes() (used, released int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, seg := range s.released {
-		released += seg.Size
-	}
-	return s.used, released
+	return s.used, s.spare
 }
 
 // Beyond returns the bytes of the files that lie past an offset in one of them.
@@ -182,9 +184,24 @@ func (s *Series) Release(number uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if i, ok := s.search(number); ok && number < s.active {
-		s.released, s.used = append(s.released, s.files[i]), s.used-s.files[i].Size
-		s.files = slices.Delete(s.files, i, i+1)
+		s.release(s.files[i])
+		s.files = Without(s.files, i)
 	}
+}
+
+// release needs the lock.
+func (s *Series) release(seg Segment) {
+	i, _ := slices.BinarySearchFunc(s.released, seg.Size+1, func(other Segment, size int64) int { return cmp.Compare(other.Size, size) })
+	s.released, s.used, s.spare = slices.Insert(s.released, i, seg), s.used-seg.Size, s.spare+seg.Size
+}
+
+// Without removes an item by moving those on its shorter side. Segments go by the thousand, and mostly from the front.
+func Without[T any](list []T, i int) []T {
+	if i > len(list)/2 {
+		return slices.Delete(list, i, i+1)
+	}
+	copy(list[1:], list[:i])
+	return list[1:]
 }
 
 // Shorten gives back the unused end of the active file, and returns what is left. It must not overlap with Advance.

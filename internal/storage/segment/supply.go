@@ -80,13 +80,12 @@ func (s *Series) shed(match func(Segment) bool) (bool, error) {
 func (s *Series) takeReleased(match func(Segment) bool) (Segment, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	slices.SortStableFunc(s.released, func(a, b Segment) int { return cmp.Compare(a.Size, b.Size) })
 	i := slices.IndexFunc(s.released, match)
 	if i < 0 {
 		return Segment{}, false
 	}
 	seg := s.released[i]
-	s.released = slices.Delete(s.released, i, i+1)
+	s.released, s.spare = Without(s.released, i), s.spare-seg.Size
 	return seg, true
 }
 
@@ -158,13 +157,14 @@ func (s *Series) SlowTo(size int64) (wasteful int64) {
 func (s *Series) ReleaseReady(above int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.files = slices.DeleteFunc(s.files, func(seg Segment) bool {
-		large := seg.Number > s.active && seg.Size > above
-		if large {
-			s.released, s.used = append(s.released, seg), s.used-seg.Size
+	first, _ := s.search(s.active + 1)
+	left := slices.DeleteFunc(s.files[first:], func(seg Segment) bool {
+		if seg.Size > above {
+			s.release(seg)
 		}
-		return large
+		return seg.Size > above
 	})
+	s.files = s.files[:first+len(left)]
 }
 
 // ShedAbove removes one released file above a size, and reports whether there was one.
