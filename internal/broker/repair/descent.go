@@ -19,17 +19,19 @@ const (
 // descent goes through the gaps from the newest down. Chapters come one at a time, since each proves the next.
 type descent struct {
 	*keeper
-	below   uint64   // the lowest gap that has failed
-	changed int      // the keeper's changes at the start
-	mending []uint64 // the heights whose bundles are being fetched
-	looking bool     // for a gap, or its chapter
-	failed  bool
-	done    func(whole bool)
+	below uint64 // the lowest gap that has failed
+	// unsurveyed is the height above which the stores have been asked in bulk.
+	unsurveyed uint64
+	changed    int      // the keeper's changes at the start
+	mending    []uint64 // the heights whose bundles are being fetched
+	looking    bool     // for a gap, or its chapter
+	failed     bool
+	done       func(whole bool)
 }
 
 // fillGaps tries every gap, until the stores change, and reports whether none was left.
 func (k *keeper) fillGaps(done func(whole bool)) {
-	(&descent{keeper: k, below: math.MaxUint64, changed: k.changes, done: done}).goOn()
+	(&descent{keeper: k, below: math.MaxUint64, unsurveyed: math.MaxUint64, changed: k.changes, done: done}).goOn()
 }
 
 func (d *descent) goOn() {
@@ -49,6 +51,8 @@ func (d *descent) goOn() {
 	}
 	var gap datadir.Gap
 	var found bool
+	var doubted []datadir.Filing
+	unsurveyed := d.unsurveyed
 	elsewhere, mending := d.cfg.listsStores(), slices.Clone(d.mending)
 	d.looking = true
 	d.onDisk(func() (err error) {
@@ -57,10 +61,15 @@ func (d *descent) goOn() {
 		}
 		if found && (gap.Absent || !elsewhere) && d.cfg.Store.IsFull() {
 			return datadir.ErrFull
+		} else if found && err == nil && !gap.Absent && elsewhere && !urgent && gap.Height <= unsurveyed {
+			doubted, err = d.cfg.Store.Doubted(gap.Height, surveyStep)
 		}
 		return err
 	}, func(err error) {
-		if found && err == nil {
+		if len(doubted) > 0 {
+			d.survey(doubted)
+			return
+		} else if found && err == nil {
 			d.fill(gap, urgent)
 			return
 		}

@@ -366,9 +366,9 @@ type StoredPlaces struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Segments []uint64               `protobuf:"varint,1,rep,packed,name=segments,proto3" json:"segments,omitempty"`
 	Offsets  []uint32               `protobuf:"varint,2,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
-	Count    *uint32                `protobuf:"varint,3,opt,name=count,proto3,oneof" json:"count,omitempty"` // always set, so that the message is never empty
+	Count    *uint32                `protobuf:"varint,3,opt,name=count,proto3,oneof" json:"count,omitempty"`  // always set, so that the message is never empty
+	Sizes    []uint32               `protobuf:"varint,4,rep,packed,name=sizes,proto3" json:"sizes,omitempty"` // before the seventh release, only a store's files had them
 	// A store's folder has no chapters, so its files also have these.
-	Sizes         []uint32         `protobuf:"varint,4,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	Chapter       []byte           `protobuf:"bytes,5,opt,name=chapter,proto3" json:"chapter,omitempty"`     // hash of the summary
 	Marks         []uint32         `protobuf:"varint,6,rep,packed,name=marks,proto3" json:"marks,omitempty"` // the first four bytes of each bundle's hash. The third release wrote none
 	Remains       []*StoredRemains `protobuf:"bytes,7,rep,name=remains,proto3" json:"remains,omitempty"`

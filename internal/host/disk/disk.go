@@ -18,6 +18,8 @@ type FS interface {
 	// List returns the names in order.
 	List() ([]string, error)
 	SyncDir() error
+	// SyncDisk makes durable every file of the whole disk, or gives errors.ErrUnsupported.
+	SyncDisk() error
 	// Space returns the bytes that are free, and the size of the whole disk.
 	Space() (free, total int64, err error)
 	// Inodes is the same for the number of files. Both are 0 if there is no limit.

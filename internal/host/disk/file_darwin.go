@@ -37,6 +37,9 @@ func (f *file) Prefetch(_, _ int64) {}
 // Evict leaves its cache to the kernel.
 func (f *file) Evict(_, _ int64) {}
 
+// SyncDisk implements FS.
+func (*Dir) SyncDisk() error { return errors.ErrUnsupported }
+
 func spaceOf(stat *unix.Statfs_t) (free, total int64) {
 	return int64(stat.Bavail) * int64(stat.Bsize), int64(stat.Blocks) * int64(stat.Bsize)
 }

@@ -42,6 +42,15 @@ func (f *file) Sync() error {
 	return f.failed("sync", uninterrupted(func() error { return unix.Fdatasync(f.fd) }))
 }
 
+// SyncDisk implements FS.
+func (d *Dir) SyncDisk() error {
+	var stat unix.Statfs_t
+	if unix.Fstatfs(int(d.folder.Fd()), &stat) != nil || stat.Type == unix.FUSE_SUPER_MAGIC { // which may not pass it on
+		return errors.ErrUnsupported
+	}
+	return (&file{File: d.folder}).failed("sync", uninterrupted(func() error { return unix.Syncfs(int(d.folder.Fd())) }))
+}
+
 // spaceOf counts in Frsize. Bsize is only the best size for a transfer, which on virtiofs is 256 times as much.
 func spaceOf(stat *unix.Statfs_t) (free, total int64) {
 	return int64(stat.Bavail) * stat.Frsize, int64(stat.Blocks) * stat.Frsize

@@ -16,6 +16,8 @@ func (u unsynced) Open(name string, _ Mode) (File, error) {
 
 func (unsynced) SyncDir() error { return nil }
 
+func (unsynced) SyncDisk() error { return nil }
+
 // Inodes shows no limit, or each broker would make over a hundred spare files.
 func (unsynced) Inodes() (free, total int64, err error) { return 0, 0, nil }
 

@@ -1,6 +1,7 @@
 package simhost
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"syscall"
@@ -119,6 +120,8 @@ func (m *mount) List() (names []string, err error) {
 	})
 	return names, err
 }
+
+func (*mount) SyncDisk() error { return errors.ErrUnsupported }
 
 func (m *mount) SyncDir() error {
 	return m.change("sync", ".", func(d *Disk) error {

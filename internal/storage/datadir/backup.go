@@ -78,8 +78,8 @@ func (b *Backup) LooksDamaged() (bool, error) {
 	}
 	b.History.Follow(m.Lost)
 	for _, height := range b.Incomplete() {
-		if b.needsNoMore(height) {
-			b.elsewhere.locked(func() { b.elsewhere.whole[height] = true })
+		if k, ok := b.catalog.present().at(height); ok && b.needsNoMore(height) {
+			b.elsewhere.locked(func() { b.elsewhere.whole = b.elsewhere.whole.with(k) })
 		}
 	}
 	lacking, err := b.Unreadable(m.Bundles)
@@ -147,6 +147,16 @@ func (b *Backup) checkChain() error {
 	return nil
 }
 
+// files counts those of chapters, places and extracts.
+func (b *Backup) files() (count int) {
+	for _, topic := range append(b.History.extracts.topics(), 0) {
+		count += b.catalogOf(topic).all().len()
+	}
+	places := b.Bundles.places
+	places.locked(func() { count += places.known.len() })
+	return count
+}
+
 func (b *Backup) prune() (err error) {
 	b.checkpointing.Lock()
 	latest := b.Latest().Height
@@ -158,12 +168,9 @@ func (b *Backup) prune() (err error) {
 	b.checkpoints = slices.DeleteFunc(b.checkpoints, func(height uint64) bool { return height != latest })
 	b.checkpointing.Unlock()
 	// Each call of Trim removes only a few files.
-	for before, now := -1, 0; err == nil && now != before; {
-		var names []string
-		if err = b.Trim(b.History.Floor(), latest); err == nil {
-			names, err = b.reserve.List()
-		}
-		before, now = now, len(names)
+	for before := -1; err == nil && b.files() != before; {
+		before = b.files()
+		err = b.Trim(b.History.Floor(), latest)
 	}
 	for shed := true; shed && err == nil; {
 		shed, err = b.Bundles.log.Shed()

@@ -203,8 +203,7 @@ func (s *Dir) CheckPieces() error {
 
 // eachSound visits a catalog's files above a floor, newest first, and passes over damage.
 func eachSound(c *catalog, floor uint64, visit func(key, *filed) error) error {
-	present := c.present()
-	for _, k := range slices.Backward(present[present.above(floor):]) {
+	for k := range c.present().beyond(floor).backward() {
 		f, err := c.summary(k)
 		if err == nil {
 			err = visit(k, f)

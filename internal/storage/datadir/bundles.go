@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"errors"
-	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -49,9 +48,9 @@ func (b *Bundles) Name(ref batch.Ref) (payloads.Name, error) {
 		return payloads.Name{Ref: ref}, nil
 	}
 	present := b.catalog.present()
-	first := max(min(len(present)-recentChapters, present.above(b.proven())), len(present)-maxChaptersSearched, 0)
-	b.searched.Resize(len(present) - first + 1)
-	for _, k := range slices.Backward(present[first:]) {
+	recent := present.newest(min(max(recentChapters, present.beyond(b.proven()).len()), maxChaptersSearched))
+	b.searched.Resize(recent.len() + 1)
+	for k := range recent.backward() {
 		c, err := b.search(k)
 		if errors.Is(err, ErrDamaged) {
 			continue

@@ -1,10 +1,11 @@
 package datadir
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -32,6 +33,8 @@ const (
 const (
 	// Lanes that catch up spread over all their backlog's chapters, and each read needs a summary and places.
 	summaryCacheBytes, placesCacheBytes, tableCacheBytes = 192 << 20, 64 << 20, 48 << 20
+	// A search by time goes through the lanes in order, so each needs only its latest few pieces.
+	searchedCacheBytes = 16 << 20
 	// trimStep bounds the chapters removed at once, since the floor can pass thousands.
 	trimStep = 4
 )
@@ -53,81 +56,57 @@ func (k key) name(kind string) string {
 	return kind + fmt.Sprintf(keyFormat, k.after, k.height)
 }
 
+// cutNumber undoes "-%0*d" at the start of a name. Starts parse millions of names, which fmt would take seconds over.
+func cutNumber(name string, width int) (number uint64, rest string, ok bool) {
+	name, ok = strings.CutPrefix(name, "-")
+	end := strings.IndexByte(name, '-')
+	if end < 0 {
+		end = len(name)
+	}
+	number, err := strconv.ParseUint(name[:end], 10, 64)
+	return number, name[end:], ok && err == nil && (end == width || end > width && name[0] != '0')
+}
+
+// cutKey undoes keyFormat at the start of a name.
+func cutKey(name string) (k key, rest string, ok bool) {
+	if k.after, rest, ok = cutNumber(name, 16); ok {
+		k.height, rest, ok = cutNumber(rest, 16)
+	}
+	return k, rest, ok && k.after < k.height
+}
+
 func parseExtractKey(name string) (k key, ok bool) {
-	if !strings.HasPrefix(name, extractPrefix) {
+	var topic uint64
+	if name, ok = strings.CutPrefix(name, extractPrefix); ok {
+		topic, name, ok = cutNumber(name, 1)
+	}
+	if !ok || topic == 0 || topic > math.MaxUint32 {
 		return k, false
 	}
-	_, _ = fmt.Sscanf(name, cutFormat, &k.topic, &k.after, &k.height, &k.cut) // a whole one's name ends early
-	return k, k.name(kindChapter) == name && k.after < k.height
+	if k, name, ok = cutKey(name); ok && name != "" {
+		k.cut, name, ok = cutNumber(name, 20)
+		ok = ok && k.cut > 0
+	}
+	k.topic = wire.TopicID(topic)
+	return k, ok && name == ""
 }
 
 func parseKey(name, kind string) (k key, ok bool) {
-	if !strings.HasPrefix(name, kind) { // much quicker than a scan that fails
-		return k, false
+	if name, ok = strings.CutPrefix(name, kind); ok {
+		k, name, ok = cutKey(name)
 	}
-	_, err := fmt.Sscanf(name, kind+keyFormat, &k.after, &k.height)
-	return k, err == nil && k.name(kind) == name && k.after < k.height
+	return k, ok && name == ""
 }
 
 // keysNamed returns those of the files of one kind.
-func keysNamed(names []string, kind string) (ks keys) {
+func keysNamed(names []string, kind string) keys {
+	var list []key
 	for _, name := range names {
 		if k, ok := parseKey(name, kind); ok {
-			ks = append(ks, k)
+			list = append(list, k)
 		}
 	}
-	slices.SortStableFunc(ks, func(a, b key) int { return cmp.Compare(a.height, b.height) })
-	return ks
-}
-
-// keys is a set in order of height. It is never changed in place.
-type keys []key
-
-// above returns the index of the first chapter that ends above a height.
-func (ks keys) above(height uint64) int {
-	i, found := slices.BinarySearchFunc(ks, height, func(k key, h uint64) int { return cmp.Compare(k.height, h) })
-	if found {
-		i++
-	}
-	return i
-}
-
-// at returns the chapter that ends at a height.
-func (ks keys) at(height uint64) (key, bool) {
-	if i := ks.above(height); i > 0 && ks[i-1].height == height {
-		return ks[i-1], true
-	}
-	return key{}, false
-}
-
-func (ks keys) has(k key) bool {
-	found, ok := ks.at(k.height)
-	return ok && found == k
-}
-
-// top returns the height of the highest, or 0.
-func (ks keys) top() uint64 {
-	if len(ks) == 0 {
-		return 0
-	}
-	return ks[len(ks)-1].height
-}
-
-// oldest returns the first few at or below a height.
-func (ks keys) oldest(floor uint64) keys { return ks[:min(ks.above(floor), trimStep)] }
-
-func (ks keys) without(k key) keys {
-	if _, ok := ks.at(k.height); !ok {
-		return ks
-	}
-	i := ks.above(k.height)
-	return slices.Concat(ks[:i-1], ks[i:])
-}
-
-func (ks keys) with(k key) keys {
-	ks = ks.without(k)
-	i := ks.above(k.height)
-	return slices.Concat(ks[:i], keys{k}, ks[i:])
+	return keysOf(list...)
 }
 
 // catalog is the chapters on disk, or one topic's extracts. Damage that a read finds is noted
@@ -136,6 +115,7 @@ type catalog struct {
 	fs             disk.FS
 	summaries      *cache[key, *filed]
 	payloadIndexes *cache[key, *payloadIndex]
+	searched       *cache[pieceName, piece]
 
 	mu    sync.Mutex // never held during a disk call
 	known keys       // with a file
@@ -148,6 +128,7 @@ func newCatalog(folder disk.FS, names []string) *catalog {
 	s := &catalog{fs: folder, known: keysNamed(names, kindChapter)}
 	s.sound = s.known
 	s.summaries, s.payloadIndexes = newCache[key, *filed](summaryCacheBytes), newCache[key, *payloadIndex](tableCacheBytes)
+	s.searched = newCache[pieceName, piece](searchedCacheBytes)
 	return s
 }
 
@@ -168,7 +149,7 @@ func (s *catalog) noteChapter(k key, err error) error {
 	if errors.Is(err, ErrDamaged) {
 		s.locked(func() {
 			if k.topic == 0 || s.sound.has(k) { // and not another cut of it
-				s.sound = s.sound.without(k)
+				s.sound = s.sound.without(k.height)
 			}
 		})
 		s.summaries.Remove(k)
@@ -204,11 +185,10 @@ func keyOf(summary *chapter.Summary) key {
 // trim removes the oldest few of the chapters at or below a height, and returns them.
 func (s *catalog) trim(floor uint64) (old keys, err error) {
 	s.locked(func() {
-		if old = s.known.oldest(floor); len(old) > 0 {
-			s.known, s.sound = s.known[len(old):], s.sound[s.sound.above(old.top()):]
-		}
+		old = s.known.upTo(s.known.upTo(floor).oldest(trimStep).top())
+		s.known, s.sound = s.known.beyond(old.top()), s.sound.beyond(old.top())
 	})
-	return old, s.discard(old)
+	return old, s.discard(slices.Collect(old.all()))
 }
 
 // discardReplaced must not overlap with putChapter.

@@ -217,7 +217,7 @@ func (s *Dir) file(summary *chapter.Summary, body [][]byte, table chapter.Table)
 		return nil, nil
 	}
 	if s.elsewhere.any() {
-		s.elsewhere.locked(func() { s.elsewhere.awaiting[summary.Height] = true })
+		s.elsewhere.locked(func() { s.elsewhere.awaiting = s.elsewhere.awaiting.with(keyOf(summary)) })
 	}
 	return refs, s.catalog.putChapter(summary, body...)
 }
@@ -274,10 +274,7 @@ func (s *Dir) Trim(floor, stable uint64) error {
 	floor = min(floor, stable, latest)
 	old, err := s.catalog.trim(floor)
 	s.elsewhere.locked(func() {
-		for _, k := range old {
-			delete(s.elsewhere.whole, k.height)
-			delete(s.elsewhere.awaiting, k.height)
-		}
+		s.elsewhere.whole, s.elsewhere.awaiting = s.elsewhere.whole.beyond(old.top()), s.elsewhere.awaiting.beyond(old.top())
 	})
 	err = errors.Join(err, s.Bundles.Trim(floor), s.History.extracts.trim(min(stable, latest)))
 

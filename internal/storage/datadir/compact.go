@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/storage/bundlelog"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/segment"
 )
 
 // A segment stays for as long as any of its bundles does. The rest of it may be bundles that were
@@ -17,6 +18,9 @@ import (
 // One call of compact reads the places of so many chapters, and copies about so many bytes.
 const censusStep, compactStep = 16, 8 << 20
 
+// weighStep is the segments that one call of compact may weigh, on average, while none is worth emptying.
+const weighStep = 512
+
 // full is more than any segment has.
 const full = 1 << 40
 
@@ -24,19 +28,66 @@ const full = 1 << 40
 // whatever was lost in a crash. It belongs to whoever holds Store.filing.
 type census struct {
 	// table is set if the places may lack their sizes.
-	table    func(key) (chapter.Table, error)
-	chapters map[key]map[uint64]bundlelog.Filed // by segment
+	table func(key) (chapter.Table, error)
+	// shares has no pointers, since the collector would follow one for each of a million chapters.
+	shares   map[shareName]share
 	segments map[uint64]bundlelog.Filed
-	users    map[uint64]keys                    // by segment
+	users    map[uint64][]blocks                // by segment
 	remains  map[key]map[uint32]bundlelog.Place // of the chapters that have any
 	emptying uint64                             // the segment that is being compacted, or 0
+	rest     int                                // calls until the segments are weighed again
+}
+
+// blocks is the key of a chapter, in half the room.
+type blocks struct{ after, height uint64 }
+
+// shareName numbers a chapter's shares from 0.
+type shareName struct {
+	blocks
+	number int
+}
+
+// share is the bytes that a chapter keeps of one segment.
+type share struct {
+	segment uint64
+	bytes   int64
+}
+
+// sharesOf lists a chapter's.
+func (c *census) sharesOf(k key) (all []share) {
+	for name := (shareName{blocks: blocks{k.after, k.height}}); c.shares[name].segment != 0; name.number++ {
+		all = append(all, c.shares[name])
+	}
+	return all
+}
+
+// hold adds to what a chapter keeps of a segment.
+func (c *census) hold(k key, segment uint64, more bundlelog.Filed) {
+	user, shares, all := blocks{k.after, k.height}, c.sharesOf(k), c.segments[segment]
+	number := slices.IndexFunc(shares, func(s share) bool { return s.segment == segment })
+	if number < 0 {
+		number, c.users[segment] = len(shares), append(c.users[segment], user)
+	}
+	name := shareName{user, number}
+	c.shares[name] = share{segment, c.shares[name].bytes + more.Bytes}
+	c.segments[segment] = bundlelog.Filed{Bytes: all.Bytes + more.Bytes, Largest: max(all.Largest, more.Largest)}
 }
 
 // set replaces what a chapter keeps.
 func (c *census) set(k key, places []bundlelog.Place) {
-	if c.chapters == nil {
-		c.chapters, c.segments, c.users = map[key]map[uint64]bundlelog.Filed{}, map[uint64]bundlelog.Filed{}, map[uint64]keys{}
+	if c.shares == nil {
+		c.shares, c.segments, c.users = map[shareName]share{}, map[uint64]bundlelog.Filed{}, map[uint64][]blocks{}
 		c.remains = map[key]map[uint32]bundlelog.Place{}
+	}
+	user := blocks{k.after, k.height}
+	for number, s := range c.sharesOf(k) {
+		delete(c.shares, shareName{user, number})
+		all, users := c.segments[s.segment], c.users[s.segment]
+		all.Bytes -= s.bytes
+		if c.segments[s.segment], c.users[s.segment] = all, segment.Without(users, slices.Index(users, user)); len(users) == 1 {
+			delete(c.segments, s.segment)
+			delete(c.users, s.segment)
+		}
 	}
 	kept := map[uint64]bundlelog.Filed{}
 	for _, p := range places {
@@ -44,41 +95,21 @@ func (c *census) set(k key, places []bundlelog.Place) {
 			kept[p.Segment] = kept[p.Segment].Add(p)
 		}
 	}
-	for number, f := range c.chapters[k] {
-		all := c.segments[number]
-		all.Bytes -= f.Bytes
-		c.segments[number], c.users[number] = all, slices.DeleteFunc(c.users[number], func(user key) bool { return user == k })
-		if len(c.users[number]) == 0 {
-			delete(c.segments, number)
-			delete(c.users, number)
-		}
-	}
-	for number, f := range kept {
-		all := c.segments[number]
-		c.segments[number] = bundlelog.Filed{Bytes: all.Bytes + f.Bytes, Largest: max(all.Largest, f.Largest)}
-		c.users[number] = append(c.users[number], k)
-	}
-	if c.chapters[k] = kept; len(kept) == 0 {
-		delete(c.chapters, k)
+	for segment, f := range kept {
+		c.hold(k, segment, f)
 	}
 }
 
 // doubt has a chapter hold the segments of some more places, until it is set again. They count as dead.
 func (c *census) doubt(k key, places []bundlelog.Place) {
 	for _, p := range places {
-		if _, kept := c.chapters[k][p.Segment]; !kept {
-			c.chapters[k][p.Segment], c.users[p.Segment] = bundlelog.Filed{}, append(c.users[p.Segment], k)
-		}
+		c.hold(k, p.Segment, bundlelog.Filed{})
 	}
 }
 
 // pin has a segment count as full until a chapter that holds it is set again. The chapter keeps all
 // that it holds, since its places may be in doubt.
-func (c *census) pin(k key, segment uint64) {
-	own, all := c.chapters[k][segment], c.segments[segment]
-	all.Bytes, own.Bytes = all.Bytes-own.Bytes+full, full
-	c.chapters[k][segment], c.segments[segment] = own, all
-}
+func (c *census) pin(k key, segment uint64) { c.hold(k, segment, bundlelog.Filed{Bytes: full}) }
 
 // sizedPlaces returns a copy of a chapter's places, which is empty if it has none. If the chapter
 // is damaged their sizes cannot be told, and each counts for the most that a bundle can have.
@@ -108,7 +139,11 @@ func (s *Store) sizedPlaces(k key) (file placed, sized bool, err error) {
 
 // recount takes the census a step further, and reports whether it is up to date.
 func (s *Store) recount() (current bool, err error) {
-	changed, more := s.places.takeChanged(censusStep)
+	step := censusStep
+	if s.IsLow() { // after a start, a week's chapters would otherwise keep compaction waiting for hours
+		step *= censusStep
+	}
+	changed, more := s.places.takeChanged(step)
 	for _, k := range changed {
 		file, _, err := s.sizedPlaces(k)
 		if err != nil {
@@ -147,12 +182,17 @@ func (s *Store) compact() error {
 		if current, err := s.recount(); !current {
 			return err
 		}
+		if c.emptying == 0 && c.rest > 0 {
+			c.rest--
+			return nil
+		}
 		held := s.heldSegments()
 		if held[c.emptying].Bytes >= full {
 			c.emptying = 0
 		}
 		if c.emptying == 0 {
 			if c.emptying = s.log.Deadest(held, s.IsLow()); c.emptying == 0 {
+				c.rest = len(held) / weighStep
 				return nil
 			} else if err := s.log.Leave(c.emptying); err != nil {
 				return err
@@ -167,7 +207,7 @@ func (s *Store) compact() error {
 			defer s.compacting.Store(false)
 			return s.log.CarryForward()
 		}
-		copied, err := s.copyOut(users[0], c.emptying, budget)
+		copied, err := s.copyOut(key{after: users[0].after, height: users[0].height}, c.emptying, budget)
 		if err = asFull(err); errors.Is(err, ErrFull) || IsAbsent(err) {
 			c.emptying = 0 // another may need less room
 			return nil

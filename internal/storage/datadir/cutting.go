@@ -40,11 +40,11 @@ func (s *Dir) cutExtract(from *catalog, cut *wire.Cut) error {
 	for _, start := range cut.Starts {
 		events += start
 	}
-	kept := s.History.extracts.kept(wire.TopicID(cut.Topic))
-	if len(kept) == 0 || cut.Height <= kept[0].after || cut.Height > kept[0].height || kept[0].cut >= events {
+	oldest, ok := s.History.extracts.kept(wire.TopicID(cut.Topic)).first()
+	if !ok || cut.Height <= oldest.after || cut.Height > oldest.height || oldest.cut >= events {
 		return nil
 	}
-	f, err := from.summary(kept[0])
+	f, err := from.summary(oldest)
 	if err != nil || !f.HasBelow(cut) {
 		return err
 	}
@@ -54,7 +54,7 @@ func (s *Dir) cutExtract(from *catalog, cut *wire.Cut) error {
 	}
 	summary, body, err := chapter.CutExtract(f.Summary, body, cut)
 	if err != nil {
-		return from.noteChapter(kept[0], errors.Join(ErrDamaged, err))
+		return from.noteChapter(oldest, errors.Join(ErrDamaged, err))
 	}
 	if err = s.makeRoom(int64(len(summary.Bytes)+len(body)), true); err != nil {
 		return err

@@ -148,7 +148,6 @@ func Open(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Dir, error
 // load reads all but the vote log. It changes no file.
 func load(folder disk.FS, names []string) (*Dir, error) {
 	s := &Dir{reserve: newReserve(folder, true), extracting: extracting{refused: map[wire.TopicID]uint64{}}}
-	s.elsewhere.whole, s.elsewhere.awaiting = map[uint64]bool{}, map[uint64]bool{}
 	s.before, _ = lru.New[proof.Hash, Gap](maxChaptersSearched) // fails only for a size below 1
 	s.catalog = newCatalog(s.reserve, names)
 	stored, summary, err := s.findCheckpoints(names)
@@ -182,18 +181,35 @@ func sweep(folder disk.FS) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	var whole []string
+	whole := names[:0]
 	for _, name := range names {
-		if strings.HasSuffix(name, disk.TempSuffix) {
-			err = folder.Remove(name)
-		} else {
-			whole, err = append(whole, name), syncFound(folder, name)
-		}
-		if err != nil {
+		if !strings.HasSuffix(name, disk.TempSuffix) {
+			whole = append(whole, name)
+		} else if err := folder.Remove(name); err != nil {
 			return nil, err
 		}
 	}
+	if err := syncAll(folder, whole); err != nil {
+		return nil, err
+	}
 	return whole, folder.SyncDir()
+}
+
+// manyFiles take about a second to sync one by one. Fewer are not worth waiting for other programs' writes.
+const manyFiles = 4096
+
+func syncAll(folder disk.FS, names []string) error {
+	if len(names) >= manyFiles {
+		if err := folder.SyncDisk(); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
+	for _, name := range names {
+		if err := syncFound(folder, name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // syncFound passes over what cannot be one of the folder's sound files, such as lost+found.

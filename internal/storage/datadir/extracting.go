@@ -138,8 +138,8 @@ func (s *Dir) passAbsent(oldest *filed) (bool, error) {
 func (s *Dir) oldestChapter(floor uint64) (f *filed, upTo uint64, err error) {
 	floors, present := s.History.extracts.floors.Load(), s.catalog.present()
 	upTo = max(min(floors.GetChapters(), s.Latest().Height), floor)
-	if i := present.above(floor); floors.GetAll() < floors.GetChapters() && i < len(present) && present[i].after <= upTo {
-		f, err = s.catalog.summary(present[i])
+	if k, ok := present.beyond(floor).first(); ok && floors.GetAll() < floors.GetChapters() && k.after <= upTo {
+		f, err = s.catalog.summary(k)
 	}
 	return f, upTo, err
 }

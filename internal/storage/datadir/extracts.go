@@ -39,16 +39,21 @@ type newestExtracts struct {
 
 func newExtracts(chapters *catalog, names []string) *extracts {
 	x := &extracts{chapters: chapters, catalogs: map[wire.TopicID]*catalog{}, unchecked: map[wire.TopicID]keys{}, before: map[extract.Link]extract.Link{}}
+	found := map[wire.TopicID][]key{}
 	for _, name := range names {
 		if k, ok := parseExtractKey(name); ok {
-			s := x.catalog(k.topic)
-			s.noteReplaced(k)
-			if n := len(s.known); n > 0 && s.known[n-1].height == k.height {
-				s.known = s.known[:n-1] // a crash has left two cuts
+			list := found[k.topic]
+			if n := len(list); n > 0 && list[n-1].height == k.height { // a crash has left two cuts
+				s := x.catalog(k.topic)
+				s.replaced, list = append(s.replaced, list[n-1]), list[:n-1]
 			}
-			s.known = append(s.known, k)
-			s.sound, x.unchecked[k.topic] = s.known, s.known
+			found[k.topic] = append(list, k)
 		}
+	}
+	for topic, list := range found {
+		s := x.catalog(topic)
+		s.known = keysOf(list...)
+		s.sound, x.unchecked[topic] = s.known, s.known
 	}
 	return x
 }
@@ -57,7 +62,7 @@ func (x *extracts) catalog(topic wire.TopicID) *catalog {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.catalogs[topic] == nil {
-		x.catalogs[topic] = &catalog{fs: x.chapters.fs, summaries: x.chapters.summaries, payloadIndexes: x.chapters.payloadIndexes}
+		x.catalogs[topic] = &catalog{fs: x.chapters.fs, summaries: x.chapters.summaries, payloadIndexes: x.chapters.payloadIndexes, searched: x.chapters.searched}
 	}
 	return x.catalogs[topic]
 }
@@ -85,10 +90,9 @@ func floorIn(all *wire.Floors, topic wire.TopicID) (uint64, bool) {
 func (x *extracts) kept(topic wire.TopicID) keys {
 	floor, ok := x.floor(topic)
 	if !ok {
-		return nil
+		return keys{}
 	}
-	present := x.catalog(topic).present()
-	return present[present.above(floor):]
+	return x.catalog(topic).present().beyond(floor)
 }
 
 // noneBetween reports whether a topic is known to keep nothing above one height and at or below another.
@@ -105,7 +109,7 @@ func (x *extracts) noneBetween(topic wire.TopicID, above, upTo uint64) bool {
 func (x *extracts) find(id lane.ID, met Goal, oldest laneSpan, floor uint64) (p laneSpan, err error) {
 	kept := x.kept(id.Topic)
 	var found *filed
-	if len(kept) > 0 {
+	if kept.len() > 0 {
 		if found, err = x.catalog(id.Topic).search(kept, id, met); err != nil {
 			return laneSpan{}, err
 		}
@@ -144,7 +148,7 @@ func (x *extracts) visitCatalogs(visit func(topic wire.TopicID, floor uint64, ne
 }
 
 // lacksNothing is the test for extracts, which have their own payloads.
-func lacksNothing(key) bool { return false }
+func lacksNothing(ks keys) (int, bool) { return ks.len(), false }
 
 // visitAbsent calls visit with each run of absent extracts. If the newest of them are voted lost, top is below those.
 func (x *extracts) visitAbsent(visit func(topic wire.TopicID, top, bottom uint64)) {

@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 
@@ -15,12 +14,12 @@ import (
 // again whenever one goes, so that an old or empty disk shows as ordinary gaps.
 type elsewhere struct {
 	mu       sync.Mutex
-	stores   bool            // some are listed or connected
-	draining bool            // none of them is listed
-	low      bool            // none of them has room for new bundles
-	room     *int64          // for new bundles at those that take any, if some do
-	whole    map[uint64]bool // by height, the chapters that all stores together have filed
-	awaiting map[uint64]bool // new chapters, until their first answer
+	stores   bool   // some are listed or connected
+	draining bool   // none of them is listed
+	low      bool   // none of them has room for new bundles
+	room     *int64 // for new bundles at those that take any, if some do
+	whole    keys   // the chapters that all stores together have filed
+	awaiting keys   // new chapters, until their first answer
 	doubts   uint64
 	keptTo   *uint64 // the last block of which they synced a bundle, if the voter has said
 }
@@ -66,22 +65,44 @@ func (e *elsewhere) mayHaveAbove(height uint64) (may bool) {
 type Filing struct {
 	payloads.Chapter
 	Table      chapter.Table
+	bundles    int    // in the chapter, even if Table is not given
 	doubts     uint64 // when it was put
 	unfinished bool   // so it is of no chapter yet
 }
 
 // Filing returns the question about the chapter at a height. Give its answer to NoteFiled.
 func (s *Dir) Filing(height uint64) (Filing, error) {
-	v, err := s.payloadIndexAt(height)
+	v, err := s.catalog.openAt(height)
 	if err != nil {
 		return Filing{}, err
 	}
-	return s.Again(Filing{Chapter: v.chapter(), Table: v.table}), nil
+	return s.Again(Filing{Chapter: v.chapter(), Table: v.table, bundles: v.table.Len()}), nil
+}
+
+// Doubted returns questions, without their tables, about so many of the newest chapters up to a height that lack bundles.
+// It returns none if there are fewer.
+func (s *Dir) Doubted(height uint64, count int) (filings []Filing, _ error) {
+	var doubted []key
+	s.visitUnvoted(height, s.lacking(false), func(top, bottom uint64, absent bool, _ *key) bool {
+		if !absent {
+			doubted = slices.AppendSeq(doubted, s.catalog.present().between(bottom, top).newest(count-len(doubted)).backward())
+		}
+		return len(doubted) < count
+	})
+	for i := 0; i < len(doubted) && len(doubted) == count; i++ {
+		f, err := s.catalog.readSummary(doubted[i]) // past the cache, which has what readers need
+		if err == nil {
+			filings = append(filings, s.Again(Filing{Chapter: chapterOf(f.Summary), bundles: f.Bundles()}))
+		} else if !IsAbsent(err) {
+			return nil, err
+		}
+	}
+	return filings, nil
 }
 
 // FilingOf is Filing for the chapter of the latest checkpoint. It does not block.
 func (s *Dir) FilingOf(c *Chapter) Filing {
-	return s.Again(Filing{Chapter: payloads.Chapter{After: c.After, Height: c.Height, Hash: s.latest().chapter.Hash}, Table: c.Table, unfinished: c.Unfinished})
+	return s.Again(Filing{Chapter: payloads.Chapter{After: c.After, Height: c.Height, Hash: s.latest().chapter.Hash}, Table: c.Table, bundles: c.Table.Len(), unfinished: c.Unfinished})
 }
 
 // Again returns the same question, to be put now. It does not block.
@@ -103,12 +124,12 @@ func (f Filing) Lacking(held []bool) (names []payloads.Name) {
 // NoteFiled takes the stores' answer, and reports whether it closes the gap: they have every
 // bundle, and none has gone or found damage since they were asked. It does not block.
 func (s *Dir) NoteFiled(f Filing, held []bool) (whole bool) {
-	e, all := &s.elsewhere, len(held) >= f.Table.Len() && !slices.Contains(held, false)
+	e, all := &s.elsewhere, len(held) >= f.bundles && !slices.Contains(held, false)
 	e.locked(func() {
 		// Answers may pass each other, and intake takes this one for all before it.
-		maps.DeleteFunc(e.awaiting, func(height uint64, _ bool) bool { return height <= f.Height })
+		e.awaiting = e.awaiting.beyond(f.Height)
 		if whole = all && f.doubts == e.doubts; whole && !f.unfinished {
-			e.whole[f.Height] = true
+			e.whole = e.whole.with(keyOfChapter(f.Chapter))
 		}
 	})
 	return whole
@@ -120,21 +141,32 @@ func (s *Dir) Doubt(height uint64) {
 	e := &s.elsewhere
 	e.locked(func() {
 		e.doubts++
-		if delete(e.whole, height); height == 0 {
-			clear(e.whole)
-			clear(e.awaiting)
+		if e.whole = e.whole.without(height); height == 0 {
+			e.whole, e.awaiting = keys{}, keys{}
 		}
 	})
 }
 
-// lacking returns a test of whether a chapter lacks bundles. A new one that the stores have yet
+// lacking tells which chapters lack bundles, as of now. A new one that the stores have yet
 // to answer for does so only if the caller must be sure, or no store's answer would count.
-func (s *Dir) lacking(sure bool) func(key) bool {
-	e, own := &s.elsewhere, s.Bundles.places.wholeness()
-	return func(k key) (lacks bool) {
-		if !own(k) && !s.isThinned(k) {
-			e.locked(func() { lacks = !e.whole[k.height] && (sure || e.draining || !e.awaiting[k.height]) })
+func (s *Dir) lacking(sure bool) bundlesTest {
+	e, own, thinned := &s.elsewhere, s.Bundles.places.complete(), s.extracting.thinnedNow()
+	var filed, awaited keys
+	e.locked(func() {
+		if filed = e.whole; !sure && !e.draining {
+			awaited = e.awaiting
 		}
-		return lacks
+	})
+	return func(chapters keys) (count int, lack bool) {
+		newest, _ := chapters.last()
+		if count = max(chapters.sharedEnd(own).len(), chapters.sharedEnd(filed).len()); count > 0 {
+			return count, false
+		} else if awaited.has(newest) || s.isThinned(newest) {
+			return 1, false
+		}
+		for _, others := range []keys{own, filed, awaited, thinned} {
+			chapters = chapters.beyond(others.upTo(newest.height - 1).top())
+		}
+		return chapters.len(), true
 	}
 }

@@ -40,18 +40,28 @@ func (s *Dir) setAside(name string, contents []byte) error {
 
 // Ordered says of each bundle whether a chapter names it, up to the chapter of a height. It passes over any that it cannot read.
 func (s *Dir) Ordered(refs []batch.Ref, through uint64) map[batch.Ref]bool {
-	ordered := map[batch.Ref]bool{}
+	ordered, lowest := map[batch.Ref]bool{}, map[wire.StreamID]uint64{}
 	for _, ref := range refs {
+		if number, seen := lowest[ref.Stream]; !seen || ref.Number < number {
+			lowest[ref.Stream] = ref.Number
+		}
 		ordered[ref] = false
 	}
-	for _, k := range s.catalog.present() {
-		if k.after >= through {
+	// A stream's bundles are ordered by number, so the search ends once each has got down to its lowest.
+	for k := range s.catalog.present().backward() {
+		if len(lowest) == 0 {
 			break
-		} else if v, err := s.catalog.open(k); err == nil {
-			for _, ref := range v.table.Refs() {
-				if _, asked := ordered[ref]; asked {
-					ordered[ref] = true
-				}
+		} else if k.after >= through {
+			continue
+		}
+		v, err := s.catalog.open(k)
+		for i := 0; err == nil && i < v.table.Len(); i++ {
+			ref := v.table.At(i).Ref
+			if _, asked := ordered[ref]; asked {
+				ordered[ref] = true
+			}
+			if number, sought := lowest[ref.Stream]; sought && ref.Number <= number {
+				delete(lowest, ref.Stream)
 			}
 		}
 	}

@@ -198,17 +198,17 @@ func (h *History) recordsAbove(topic wire.TopicID, height uint64) (span chapter.
 		}
 		from, among = h.extracts.catalog(topic), h.extracts.kept(topic)
 	}
-	i := among.above(height)
-	if i == len(among) || among[i].after > height {
+	next, found := among.beyond(height).first()
+	if !found || next.after > height {
 		if height >= floor {
 			return nil, 0, ErrMissing
-		} else if i < len(among) {
-			floor = among[i].after
+		} else if found {
+			floor = next.after
 		}
 		_, err := h.extracts.absent(lane.ID{Topic: topic}, floor)
 		return nil, 0, err
 	}
-	f, err := from.summary(among[i])
+	f, err := from.summary(next)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -1,8 +1,6 @@
 package datadir
 
 import (
-	"slices"
-
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -77,8 +75,8 @@ func (b beginning) isHollow(s *chapter.Summary) bool {
 // beginningOf is for a topic's extract that ends at a height.
 func (x *extracts) beginningOf(topic wire.TopicID, height uint64) (beginning, error) {
 	b, kept := beginning{kept: x.starts.Load()}, x.kept(topic)
-	if i := kept.above(height - 1); i > 0 {
-		f, err := x.catalog(topic).summary(kept[i-1])
+	if k, ok := kept.upTo(height - 1).last(); ok {
+		f, err := x.catalog(topic).summary(k)
 		if err != nil {
 			return b, err
 		}
@@ -89,25 +87,27 @@ func (x *extracts) beginningOf(topic wire.TopicID, height uint64) (beginning, er
 
 // dropHollow makes gaps of the hollow ones among the unchecked extracts above a height. It reads
 // only so many, and leaves those that cannot be checked yet. It needs the lock for writing extracts.
-func (x *extracts) dropHollow(above uint64, left int) (err error) {
+func (x *extracts) dropHollow(above uint64, left int) error {
 	for _, topic := range x.topics() {
-		x.unchecked[topic] = slices.DeleteFunc(slices.Clone(x.unchecked[topic]), func(k key) (checked bool) {
-			if !x.catalog(topic).present().has(k) {
-				return true
-			}
-			if left == 0 || err != nil || k.height <= above {
-				return false
-			}
-			if _, ok := x.kept(topic).at(k.after); ok || x.starts.Load().follows(topic, k.after) {
+		present := x.catalog(topic).present()
+		oldest, _ := present.first()
+		x.unchecked[topic] = x.unchecked[topic].beyond(oldest.after)
+		for k := range x.unchecked[topic].beyond(above).all() {
+			checked, err := !present.has(k), error(nil)
+			if left == 0 {
+				break
+			} else if _, ok := x.kept(topic).at(k.after); !checked && (ok || x.starts.Load().follows(topic, k.after)) {
 				left--
-				if checked, err = x.checkStart(k); IsAbsent(err) {
-					err = nil // this one or the one below is a gap now
-				}
+				checked, err = x.checkStart(k)
 			}
-			return checked
-		})
+			if checked {
+				x.unchecked[topic] = x.unchecked[topic].without(k.height)
+			} else if err != nil && !IsAbsent(err) { // else this one or the one below is a gap now
+				return err
+			}
+		}
 	}
-	return err
+	return nil
 }
 
 // checkStart reports whether an extract is sure to start where it must, and notes a hollow one as damaged.

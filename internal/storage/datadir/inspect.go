@@ -90,11 +90,14 @@ func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection,
 	if err := errors.Join(err, in.checkCheckpoints(s), in.checkChapters(s, progress), in.checkExtracts(s)); err != nil {
 		return nil, err
 	}
-	lacks := s.lacking(true)
-	if s.elsewhere.any() { // whose folders may have what this one never had
-		lacks = s.Bundles.places.hasLost
+	lacking := s.lacking(true)
+	oneByOne := func(chapters keys) (int, bool) {
+		if k, _ := chapters.last(); s.elsewhere.any() { // whose folders may have what this one never had
+			return 1, s.Bundles.places.hasLost(k)
+		}
+		return lacking(chapters.newest(1))
 	}
-	s.visitUnvoted(s.latest().chapter.Height, lacks, func(top, bottom uint64, absent bool, _ *key) bool {
+	s.visitUnvoted(s.latest().chapter.Height, oneByOne, func(top, bottom uint64, absent bool, _ *key) bool {
 		if absent {
 			in.problem("the index of blocks %d to %d is missing or damaged", bottom+1, top)
 		} else if !s.needsNoMore(top) {
@@ -186,11 +189,11 @@ func (in *Inspection) checkStore(folder disk.FS, names []string, progress func(d
 		in.problem("%s is damaged", restartName)
 	}
 	kept := s.places.present()
-	for i, k := range kept {
-		if err := progress(i, len(kept)); err != nil {
+	for i := range kept.len() {
+		if err := progress(i, kept.len()); err != nil {
 			return err
 		}
-		if err := in.checkPlaces(s, k); err != nil {
+		if err := in.checkPlaces(s, kept.get(i)); err != nil {
 			return err
 		}
 	}
@@ -239,12 +242,11 @@ func (in *Inspection) checkLoose(s *Store) error {
 
 // checkChapters goes from the newest down, since each is proved by the one after it.
 func (in *Inspection) checkChapters(s *Dir, progress func(done, total int) error) error {
-	present := s.catalog.present()
-	kept := present[present.above(in.Floor):present.above(max(in.Checkpoint.Height, in.Floor))]
+	kept := s.catalog.present().between(in.Floor, in.Checkpoint.Height)
 	last := s.latest().chapter
 	newer := &chapter.Summary{Bounds: chapter.Bounds{After: last.Height}, Previous: last.Hash}
-	for i, k := range slices.Backward(kept) {
-		if err := progress(len(kept)-1-i, len(kept)); err != nil {
+	for k := range kept.backward() {
+		if err := progress(kept.beyond(k.height).len(), kept.len()); err != nil {
 			return err
 		}
 		summary, err := in.scrub(s, k)
@@ -265,7 +267,7 @@ func (in *Inspection) checkChapters(s *Dir, progress func(done, total int) error
 func (in *Inspection) checkExtracts(s *Dir) error {
 	x := s.History.extracts
 	for _, topic := range x.topics() {
-		for _, k := range x.kept(topic) {
+		for k := range x.kept(topic).all() {
 			if summary, err := in.scrub(s, k); err != nil && !IsAbsent(err) {
 				return err
 			} else if err == nil && k.height <= in.Floor {

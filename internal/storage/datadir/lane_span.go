@@ -55,8 +55,7 @@ func (h *History) findAmongAll(id lane.ID, met Goal, open func(*filed) (*payload
 	}
 
 	floor := h.Floor()
-	present := h.catalog.present()
-	found, err := h.catalog.search(present[present.above(floor):present.above(max(p.After, floor))], id, met)
+	found, err := h.catalog.search(h.catalog.present().between(floor, p.After), id, met)
 	if err != nil {
 		return laneSpan{}, err
 	}
@@ -81,22 +80,22 @@ func (h *History) findAmongAll(id lane.ID, met Goal, open func(*filed) (*payload
 // search returns the first of some chapters by whose end a goal is met, or nil.
 // It passes over damaged ones, which leaves a gap that the caller sees.
 func (s *catalog) search(among keys, id lane.ID, met Goal) (found *filed, err error) {
-	for len(among) > 0 {
-		middle := len(among) / 2
-		f, err := s.summary(among[middle])
+	for among.len() > 0 {
+		middle := among.get(among.len() / 2)
+		f, err := s.summary(middle)
 		if errors.Is(err, ErrDamaged) {
-			among = among.without(among[middle])
+			among = among.without(middle.height)
 			continue
 		} else if err != nil {
 			return nil, err
 		}
 		switch extent, _ := f.Lane(id); {
 		case !met(extent.End, extent.Height, extent.Time):
-			among = among[middle+1:]
+			among = among.beyond(middle.height)
 		case met.Holds(extent):
 			return f, nil
 		default:
-			found, among = f, among[:middle]
+			found, among = f, among.upTo(middle.height-1)
 		}
 	}
 	return found, nil
@@ -128,15 +127,6 @@ func (p *laneSpan) rowsBy(read func(chapter.Span) ([]byte, error), from, to uint
 		return p.Start, rows, nil
 	}
 	return lane.Head{End: from, Chain: rows.At(0).Chain}, rows[chapter.RowSize:], nil
-}
-
-// checkRows checks against the summary the rows that rows reads.
-func (p *laneSpan) checkRows(from, to uint64) error {
-	if p.filed == nil {
-		return nil
-	}
-	_, err := p.filed.readChecked(p.headedRows(from, to))
-	return err
 }
 
 // bundleOf returns an entry of a table, if a row's event can lie in that bundle.
@@ -179,12 +169,13 @@ func (p *laneSpan) resolve(stored chapter.Rows, maxBytes int) (_ []payloads.Row,
 	return rows, nil
 }
 
-// checkedRow returns the row at an offset, and its bundle.
+// checkedRow returns the row at an offset, and its bundle, as the disk has them now.
 func (p *laneSpan) checkedRow(offset uint64) (chapter.Row, chapter.Bundle, error) {
-	if err := p.checkRows(offset, offset+1); err != nil {
-		return chapter.Row{}, chapter.Bundle{}, err
-	}
-	_, rows, err := p.rows(offset, offset+1)
+	return p.rowBy(p.filed.readChecked, offset)
+}
+
+func (p *laneSpan) rowBy(read func(chapter.Span) ([]byte, error), offset uint64) (chapter.Row, chapter.Bundle, error) {
+	_, rows, err := p.rowsBy(read, offset, offset+1)
 	if err != nil {
 		return chapter.Row{}, chapter.Bundle{}, err
 	}

@@ -50,7 +50,7 @@ func (s *Dir) followStored(m *Manifest) error {
 
 // needsNoMore reports whether the chapter at a height lacks bundles in this folder, but no event that is kept and not voted lost.
 func (s *Dir) needsNoMore(height uint64) bool {
-	v, err := s.payloadIndexAt(height)
+	v, err := s.catalog.openAt(height)
 	if err != nil {
 		return false
 	}
@@ -193,8 +193,8 @@ func (s *Dir) LackedExtracts(inVain bool) (lacked lost.Set, err error) {
 // chaptersGone returns the height up to which only extracts are kept. A folder that never had those chapters keeps its floor lower until it has every extract.
 func (s *Dir) chaptersGone() uint64 {
 	floor, present := s.History.Floor(), s.catalog.present()
-	if i := present.above(floor); i < len(present) && present[i].after <= s.History.extracts.floors.Load().GetChapters() {
-		return max(floor, present[i].after)
+	if k, ok := present.beyond(floor).first(); ok && k.after <= s.History.extracts.floors.Load().GetChapters() {
+		return max(floor, k.after)
 	}
 	return floor
 }
@@ -209,8 +209,8 @@ func (s *Dir) lackedBetween(topic wire.TopicID, bottom, top uint64) (lost.Set, e
 		}
 		steps.After, steps.Previous = bottom, extract.Last(older.Seals[0]).Hash
 	}
-	if kept := x.kept(topic); kept.above(top) < len(kept) {
-		next = kept[kept.above(top)].after
+	if k, ok := x.kept(topic).beyond(top).first(); ok {
+		next = k.after
 	}
 	lacked := lost.Set{Steps: []lost.Steps{steps}}
 	for number := range h.cluster.Load().Topic(topic).GetLanes() {

@@ -71,8 +71,8 @@ func (h *History) summaryBelow(topic wire.TopicID, height, floor uint64) (*filed
 	if k, ok := h.catalog.present().at(height); ok && height > floor {
 		return h.catalog.summary(k)
 	}
-	if kept := h.extracts.kept(topic); kept.above(height) > 0 {
-		return h.extracts.catalog(topic).summary(kept[kept.above(height)-1])
+	if k, ok := h.extracts.kept(topic).upTo(height).last(); ok {
+		return h.extracts.catalog(topic).summary(k)
 	}
 	return nil, nil
 }
@@ -118,8 +118,7 @@ func (s *Dir) lackedBelow(k key, bottom, floor uint64) (lost.Set, error) {
 	for _, seal := range newer.Seals {
 		topic := wire.TopicID(seal.Topic)
 		// A topic may have its extracts of the first few already.
-		kept := h.extracts.kept(topic)
-		from := max(bottom, kept[:kept.above(k.after)].top())
+		from := max(bottom, h.extracts.kept(topic).upTo(k.after).top())
 		if seal.After <= max(from, h.FloorOf(topic)) {
 			continue
 		} else if older, err = h.summaryBelow(topic, from, floor); err != nil {

@@ -20,36 +20,44 @@ type Gap struct {
 	Ahead bool
 }
 
+// bundlesTest reports whether the newest of some chapters lacks bundles, and of how many from there down it knows the same.
+type bundlesTest func(chapters keys) (count int, lack bool)
+
 // visitGaps goes from the latest checkpoint down to the floor, until visit returns
 // false. Consecutive absent chapters are one gap, from top down to bottom, and newer
-// is the chapter that follows them, if there is one.
+// is the chapter that follows them, if there is one. Those that lack bundles come in runs too.
+// It is called many times a second, so its work must follow the runs, and not the chapters.
 func (s *Dir) visitGaps(visit func(top, bottom uint64, absent bool, newer *key) bool) {
 	s.visitUnvoted(s.latest().chapter.Height, s.lacking(false), visit)
 }
 
 // visitUnvoted is visitGaps below a height, by some test of bundles. Chapters that are voted lost are no gap.
-func (s *Dir) visitUnvoted(height uint64, lacks func(key) bool, visit func(top, bottom uint64, absent bool, newer *key) bool) {
+func (s *Dir) visitUnvoted(height uint64, lacks bundlesTest, visit func(top, bottom uint64, absent bool, newer *key) bool) {
 	s.catalog.visitGaps(s.History.Floor(), height, lacks, func(top, bottom uint64, absent bool, newer *key) bool {
 		top = s.History.pastLost(Gap{Height: top}).Height
 		return top <= bottom || visit(top, bottom, absent, newer)
 	})
 }
 
-func (s *catalog) visitGaps(floor, top uint64, lacks func(key) bool, visit func(top, bottom uint64, absent bool, newer *key) bool) {
-	sound := s.present()
+func (s *catalog) visitGaps(floor, top uint64, lacks bundlesTest, visit func(top, bottom uint64, absent bool, newer *key) bool) {
 	var newer *key
-	for i := sound.above(top) - 1; top > floor; i-- {
-		k := key{after: floor, height: floor}
-		if i >= 0 && sound[i].height > floor {
-			k = sound[i]
-		}
-		if k.height < top && !visit(top, k.height, true, newer) {
+	for left := s.present().between(floor, top); left.len() > 0 && top > floor; {
+		run := left.unbrokenEnd()
+		if run.top() < top && !visit(top, run.top(), true, newer) {
 			return
 		}
-		if k.height > floor && lacks(k) && !visit(k.height, k.after, false, nil) {
-			return
+		oldest := run.get(0)
+		for left = left.oldest(left.len() - run.len()); run.len() > 0; {
+			count, lack := lacks(run)
+			if lack && !visit(run.top(), run.newest(count).get(0).after, false, nil) {
+				return
+			}
+			run = run.oldest(run.len() - count)
 		}
-		top, newer = k.after, &k
+		top, newer = oldest.after, &oldest
+	}
+	if top > floor {
+		visit(top, floor, true, newer)
 	}
 }
 
@@ -58,7 +66,10 @@ func (s *catalog) visitGaps(floor, top uint64, lacks func(key) bool, visit func(
 func (s *Dir) NextGap(below uint64) (gap Gap, found bool, err error) {
 	floor := s.History.Floor()
 	s.catalog.visitGaps(floor, s.latest().chapter.Height, s.lacking(false), func(top, bottom uint64, absent bool, _ *key) bool {
-		if bottom >= below || !absent && top >= below {
+		if !absent {
+			top = s.catalog.present().between(bottom, min(top, max(below, 1)-1)).top()
+		}
+		if bottom >= below || top <= bottom {
 			return true
 		} else if gap, found, err = s.catalog.nextGap(floor, s.latest().chapter, s.lacking(false), top+1); !found || !gap.Absent || err != nil {
 			found = found && gap.Height < below
@@ -80,9 +91,12 @@ func (s *Dir) NoteSummary(summary *chapter.Summary) {
 }
 
 // nextGap is given the height and hash of the newest that the catalog should have.
-func (s *catalog) nextGap(floor uint64, latest Gap, lacks func(key) bool, below uint64) (gap Gap, found bool, err error) {
-	s.visitGaps(floor, latest.Height, lacks, func(top, _ uint64, absent bool, newer *key) bool {
-		if top >= below || absent && newer == nil && top != latest.Height {
+func (s *catalog) nextGap(floor uint64, latest Gap, lacks bundlesTest, below uint64) (gap Gap, found bool, err error) {
+	s.visitGaps(floor, latest.Height, lacks, func(top, bottom uint64, absent bool, newer *key) bool {
+		if !absent {
+			top = s.present().between(bottom, min(top, below-1)).top()
+		}
+		if top >= below || top <= bottom || absent && newer == nil && top != latest.Height {
 			return true
 		}
 		gap, found = Gap{Height: top, Absent: absent}, true
@@ -110,9 +124,11 @@ func (s *Dir) LacksChapter(height uint64) bool {
 
 // Incomplete returns the heights of the chapters that lack some of their bundles, newest first. It does not block.
 func (s *Dir) Incomplete() (heights []uint64) {
-	s.visitGaps(func(top, _ uint64, absent bool, _ *key) bool {
-		if !absent {
-			heights = append(heights, top)
+	s.visitGaps(func(top, bottom uint64, absent bool, _ *key) bool {
+		for k := range s.catalog.present().between(bottom, top).backward() {
+			if !absent {
+				heights = append(heights, k.height)
+			}
 		}
 		return true
 	})
@@ -162,12 +178,12 @@ func (s *Dir) filedAt(topic wire.TopicID, height uint64) (*filed, error) {
 	return s.catalog.summary(k)
 }
 
-func (s *Dir) payloadIndexAt(height uint64) (*payloadIndex, error) {
-	k, ok := s.catalog.present().at(height)
+func (s *catalog) openAt(height uint64) (*payloadIndex, error) {
+	k, ok := s.present().at(height)
 	if !ok {
 		return nil, ErrMissing
 	}
-	return s.catalog.open(k)
+	return s.open(k)
 }
 
 // Summary returns the summary of the stored chapter at a height, or with a topic, of its extract.
@@ -193,7 +209,7 @@ func (s *Dir) ReadPiece(topic wire.TopicID, height uint64, piece int) ([]byte, e
 
 // NamesIn returns the names of some bundles of the chapter at a height, up to one that it does not have.
 func (s *Dir) NamesIn(height uint64, indexes []uint32) (names []payloads.Name, err error) {
-	v, err := s.payloadIndexAt(height)
+	v, err := s.catalog.openAt(height)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
@@ -86,6 +87,34 @@ func (f *filed) readPiece(piece int) ([]byte, error) {
 		return nil, ErrMissing
 	}
 	return f.readChecked(f.Piece(piece))
+}
+
+type pieceName struct {
+	summary proof.Hash
+	index   int
+}
+
+// piece is one that has been checked.
+type piece []byte
+
+func (p piece) size() int { return len(p) }
+
+// readSearched is readChecked for a search, which comes back to the same pieces for every step and lane.
+// So it may not see new damage.
+func (f *filed) readSearched(span chapter.Span) (b []byte, err error) {
+	for at := span.Offset; at < span.End(); at = span.Offset + int64(len(b)) {
+		name := pieceName{f.Hash, int(at / chapter.PieceSize)}
+		p, cached := f.catalog.searched.Get(name)
+		if !cached {
+			if p, err = f.readPiece(name.index); err != nil {
+				return nil, err
+			}
+			f.catalog.searched.put(name, p)
+		}
+		start := f.Piece(name.index).Offset
+		b = append(b, p[at-start:min(span.End()-start, int64(len(p)))]...)
+	}
+	return b, nil
 }
 
 // payloadIndex is a chapter's bundles, or an extract's batches. It is immutable.

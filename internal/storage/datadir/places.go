@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -24,7 +23,7 @@ const maxLost = 1 << 16
 // only in memory, so reads never write; after a restart it is found again.
 type placeFiles struct {
 	fs disk.FS
-	// alone is set if the chapters are in another folder. The files then have each bundle's size and
+	// alone is set if the chapters are in another folder. The files then have
 	// the chapter's hash. Otherwise a marker tells a listing which chapters are not all here.
 	alone   bool
 	cache   *cache[key, *placed]
@@ -34,7 +33,9 @@ type placeFiles struct {
 	known      keys       // with any file
 	sound      keys       // with a places file that is not known to be damaged
 	incomplete keys       // that are marked, or have lost a bundle
+	whole      keys       // that are sound, and not incomplete
 	lost       map[loss]bool
+	found      keys  // at the start, until takeChanged has given them
 	changed    []key // whose files have come or gone since takeChanged
 	puts       int   // so that places read before one are neither cached nor blamed
 }
@@ -74,9 +75,11 @@ func newPlaceFiles(folder disk.FS, names []string, alone bool, damaged func(key)
 	s := &placeFiles{fs: folder, alone: alone, damaged: damaged, lost: map[loss]bool{}}
 	s.cache = newCache[key, *placed](placesCacheBytes)
 	s.sound, s.incomplete = keysNamed(names, kindPlaces), keysNamed(names, kindIncomplete)
-	s.known = slices.Concat(s.sound, s.incomplete)
-	slices.SortFunc(s.known, func(a, b key) int { return cmp.Compare(a.height, b.height) })
-	s.known, s.changed = slices.Compact(s.known), slices.Clone(s.sound)
+	if s.known, s.whole, s.found = s.sound, s.sound, s.sound; s.incomplete.len() > 0 {
+		sound := slices.Collect(s.sound.all())
+		s.known = keysOf(slices.Concat(sound, slices.DeleteFunc(slices.Collect(s.incomplete.all()), s.sound.has))...)
+		s.whole = keysOf(slices.DeleteFunc(sound, s.incomplete.has)...)
+	}
 	return s
 }
 
@@ -88,6 +91,8 @@ func (s *placeFiles) locked(f func()) {
 	f()
 }
 
+func (s *placeFiles) sets() []*keys { return []*keys{&s.known, &s.sound, &s.incomplete, &s.whole} }
+
 // present returns the chapters that have any bundle here.
 func (s *placeFiles) present() (ks keys) {
 	s.locked(func() { ks = s.sound })
@@ -96,14 +101,13 @@ func (s *placeFiles) present() (ks keys) {
 
 // distrustAbove takes the files above a height for damaged, until they are written again.
 func (s *placeFiles) distrustAbove(height uint64) {
-	s.locked(func() { s.sound = s.sound[:s.sound.above(height)] })
+	s.locked(func() { s.sound, s.whole = s.sound.upTo(height), s.whole.upTo(height) })
 }
 
-// wholeness returns a test of whether a chapter has all its bundles here, as of now.
-func (s *placeFiles) wholeness() func(key) bool {
-	var sound, incomplete keys
-	s.locked(func() { sound, incomplete = s.sound, s.incomplete })
-	return func(k key) bool { return sound.has(k) && !incomplete.has(k) }
+// complete returns the chapters that have all their bundles here.
+func (s *placeFiles) complete() (ks keys) {
+	s.locked(func() { ks = s.whole })
+	return ks
 }
 
 // of returns a chapter's places, or none.
@@ -144,7 +148,7 @@ func (s *placeFiles) open(k key) (*placed, error) {
 	}
 	s.locked(func() {
 		if current = puts == s.puts && s.sound.has(k); current && p == nil {
-			s.sound = s.sound.without(k)
+			s.sound, s.whole = s.sound.without(k.height), s.whole.without(k.height)
 		} else if current {
 			s.cache.put(k, p)
 		}
@@ -170,9 +174,7 @@ func (s *placeFiles) noteLost(k key, index int, p bundlelog.Place) {
 		lost := loss{k, index, spot(p)}
 		current = puts == s.puts
 		if fresh = current && !s.lost[lost] && s.sound.has(k) && len(s.lost) < maxLost; fresh {
-			if s.lost[lost] = true; !s.incomplete.has(k) {
-				s.incomplete = s.incomplete.with(k)
-			}
+			s.lost[lost], s.incomplete, s.whole = true, s.incomplete.with(k), s.whole.without(k.height)
 		}
 	})
 	if fresh {
@@ -182,7 +184,7 @@ func (s *placeFiles) noteLost(k key, index int, p bundlelog.Place) {
 	}
 }
 
-// spot leaves out the size, which not every file has.
+// spot leaves out the size, which a broker's files from earlier releases lack.
 func spot(p bundlelog.Place) bundlelog.Place {
 	return bundlelog.Place{Segment: p.Segment, Offset: p.Offset}
 }
@@ -294,9 +296,10 @@ func (s *placeFiles) write(k key, file *placed) error {
 			marked = marked || stays
 			return !stays
 		})
-		s.known, s.sound, s.incomplete = s.known.with(k), s.sound.with(k), s.incomplete.without(k)
-		if marked {
-			s.incomplete = s.incomplete.with(k)
+		if s.known, s.sound = s.known.with(k), s.sound.with(k); marked {
+			s.incomplete, s.whole = s.incomplete.with(k), s.whole.without(k.height)
+		} else {
+			s.incomplete, s.whole = s.incomplete.without(k.height), s.whole.with(k)
 		}
 	})
 	return nil
@@ -306,16 +309,14 @@ func (s *placeFiles) write(k key, file *placed) error {
 func (s *placeFiles) trim(floor uint64) (err error) {
 	var old keys
 	s.locked(func() {
-		if old = s.known.oldest(floor); len(old) == 0 {
-			return
-		}
-		floor = old.top()
-		for _, ks := range []*keys{&s.known, &s.sound, &s.incomplete} {
-			*ks = (*ks)[ks.above(floor):]
+		floor = s.known.upTo(floor).oldest(trimStep).top()
+		old = s.known.upTo(floor)
+		for _, ks := range s.sets() {
+			*ks = ks.beyond(floor)
 		}
 		maps.DeleteFunc(s.lost, func(l loss, _ bool) bool { return l.chapter.height <= floor })
 	})
-	for _, k := range old {
+	for k := range old.all() {
 		err = errors.Join(err, s.remove(k))
 	}
 	return err
@@ -324,7 +325,9 @@ func (s *placeFiles) trim(floor uint64) (err error) {
 // forget removes one chapter's file. It must not overlap with put or trim.
 func (s *placeFiles) forget(k key) error {
 	s.locked(func() {
-		s.known, s.sound, s.incomplete = s.known.without(k), s.sound.without(k), s.incomplete.without(k)
+		for _, ks := range s.sets() {
+			*ks = ks.without(k.height)
+		}
 		maps.DeleteFunc(s.lost, func(l loss, _ bool) bool { return l.chapter == k })
 		s.puts++
 	})
@@ -334,9 +337,11 @@ func (s *placeFiles) forget(k key) error {
 // takeChanged returns a few of the chapters whose places are new or gone, at first all, and whether there are more.
 func (s *placeFiles) takeChanged(most int) (ks []key, more bool) {
 	s.locked(func() {
-		n := min(most, len(s.changed))
-		ks, s.changed = s.changed[:n], s.changed[n:]
-		more = len(s.changed) > 0
+		ks = slices.Collect(s.found.oldest(most).all())
+		s.found = s.found.newest(s.found.len() - len(ks))
+		n := min(most-len(ks), len(s.changed))
+		ks, s.changed = append(ks, s.changed[:n]...), s.changed[n:]
+		more = s.found.len()+len(s.changed) > 0
 	})
 	return ks, more
 }
@@ -357,8 +362,6 @@ func (s *placeFiles) encode(file *placed) []byte {
 	}
 	if s.alone {
 		m.Chapter, m.Marks = file.chapter, file.marks
-	} else {
-		m.Sizes = nil
 	}
 	return wire.Encode(m)
 }

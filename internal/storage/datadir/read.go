@@ -212,7 +212,7 @@ func (h *History) firstOffset(id lane.ID, since func(height uint64, time int64) 
 		return p.Start.End, err
 	}
 	skipped := sort.Search(int(p.End.End-p.Start.End), func(i int) bool {
-		_, b, rowErr := p.checkedRow(p.Start.End + uint64(i))
+		_, b, rowErr := p.rowBy(p.filed.readSearched, p.Start.End+uint64(i))
 		err = cmp.Or(err, rowErr)
 		return err != nil || since(b.Height, b.Time)
 	})

@@ -23,9 +23,9 @@ type progress struct {
 // nextOf returns the chapter that the pass comes to next, given the highest that a new pass would.
 func (p *progress) nextOf(present keys, floor, top uint64) (key, bool) {
 	p.until = cmp.Or(p.until, top)
-	if i := present.above(max(p.done.Load(), floor)); i < len(present) && present[i].height <= p.until {
-		p.left.Store(p.until - present[i].after)
-		return present[i], true
+	if k, ok := present.between(max(p.done.Load(), floor), p.until).first(); ok {
+		p.left.Store(p.until - k.after)
+		return k, true
 	}
 	return key{}, false
 }
@@ -83,11 +83,11 @@ func (s *Dir) nextToScrub() (key, bool) {
 	for _, topic := range s.History.extracts.topics() {
 		kept := s.History.extracts.kept(topic)
 		if topic == last.topic {
-			kept = kept[kept.above(last.height):]
+			kept = kept.beyond(last.height)
 		}
-		if topic >= last.topic && len(kept) > 0 && kept[0].height <= pass.until {
-			s.scrub.extract = kept[0]
-			return kept[0], true
+		if k, ok := kept.upTo(pass.until).first(); ok && topic >= last.topic {
+			s.scrub.extract = k
+			return k, true
 		}
 	}
 	return key{}, false

@@ -3,7 +3,6 @@ package datadir
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,10 +38,10 @@ type Store struct {
 
 	unwritten *Label // until there is room for it
 
-	filing  sync.Mutex   // held while places are written or removed
-	forked  bool         // under filing: the chapters ahead of the voter followed one that a recovery gave up
-	named   map[key]bool // under filing: the chapters that the present voter has named by their hashes
-	namedBy uint64       // as ahead.voters counts it
+	filing  sync.Mutex // held while places are written or removed
+	forked  bool       // under filing: the chapters ahead of the voter followed one that a recovery gave up
+	named   keys       // under filing: the chapters that the present voter has named by their hashes
+	namedBy uint64     // as ahead.voters counts it
 	cleared clearing
 	newest  atomic.Pointer[contents] // for readers that name a bundle just as its chapter is written
 
@@ -224,7 +223,7 @@ func (s *Store) place(c payloads.Chapter, table chapter.Table) (adopted []batch.
 		}
 	}
 	// A crash may have left the marker beside complete places, and a chapter may have no bundles.
-	misjudged := !s.places.alone && !slices.Contains(places, bundlelog.Place{}) && !s.places.wholeness()(keyOfChapter(c))
+	misjudged := !s.places.alone && !slices.Contains(places, bundlelog.Place{}) && !s.places.complete().has(keyOfChapter(c))
 	if slices.Equal(places, before) && !misjudged {
 		return adopted, nil
 	}
@@ -232,7 +231,7 @@ func (s *Store) place(c payloads.Chapter, table chapter.Table) (adopted []batch.
 		return nil, err
 	}
 	if s.places.alone {
-		s.namedByVoter()[keyOfChapter(c)] = true
+		s.named = s.namedByVoter().with(keyOfChapter(c))
 	}
 	if last := s.newest.Load(); last == nil || last.chapter.Height <= c.Height {
 		s.newest.Store(newContents(c, table))
@@ -281,10 +280,10 @@ func (s *Store) Trim(floor uint64) error {
 	s.floor.Store(floor)
 	err := s.places.trim(floor)
 	// A store cannot tell after a restart that a file which is left has expired.
-	if left := s.places.present(); s.places.alone && len(left) > 0 {
-		floor = min(floor, left[0].height-1)
+	if left, ok := s.places.present().first(); s.places.alone && ok {
+		floor = min(floor, left.height-1)
 	}
-	maps.DeleteFunc(s.named, func(k key, _ bool) bool { return k.height <= floor })
+	s.named = s.named.beyond(floor)
 	s.log.Trim(floor)
 	return err
 }

@@ -47,15 +47,14 @@ func (s *Store) nameAhead(ref batch.Ref) (_ payloads.Name, found bool) {
 	if at == nil {
 		return payloads.Name{}, false
 	}
-	unknown := present[present.above(*at):]
-	unknown = unknown[:min(len(unknown), chaptersAhead)]
-	if len(unknown) > 0 && *at == 0 && unknown[0].after > 0 {
-		unknown = nil // an empty voter will jump instead
+	unknown := present.beyond(*at).oldest(chaptersAhead)
+	if first, _ := unknown.first(); *at == 0 && first.after > 0 {
+		unknown = keys{} // an empty voter will jump instead
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.names, func(k key, _ map[batch.Ref]payloads.Name) bool { return !unknown.has(k) })
-	for _, k := range unknown {
+	for k := range unknown.all() {
 		if a.names[k] == nil {
 			if a.names == nil {
 				a.names = map[key]map[batch.Ref]payloads.Name{}
@@ -96,8 +95,7 @@ func (s *Store) unfileRivals(c payloads.Chapter) error {
 	s.filing.Lock()
 	defer s.filing.Unlock()
 	s.ahead.passed(c.Height)
-	present := s.places.present()
-	for _, k := range present[present.above(c.After):] {
+	for k := range s.places.present().beyond(c.After).all() {
 		if k.after >= c.Height {
 			break
 		}
@@ -105,7 +103,7 @@ func (s *Store) unfileRivals(c payloads.Chapter) error {
 			if same, err := s.places.fileOf(c); err != nil {
 				return err
 			} else if same != nil {
-				s.namedByVoter()[k] = true
+				s.named = s.namedByVoter().with(k)
 				continue
 			}
 		}
@@ -126,7 +124,7 @@ func (s *Store) unfileAhead() error {
 	if s.forked = s.forked && at != nil && present.top() > *at; !s.forked || len(s.Loose()) > maxLooseAhead {
 		return nil
 	}
-	if err := asFull(s.unfile(present[present.above(*at)])); !errors.Is(err, ErrFull) {
+	if err := asFull(s.unfile(present.beyond(*at).get(0))); !errors.Is(err, ErrFull) {
 		return err
 	}
 	s.forked = false // until the next rival, since each try reads the whole chapter
@@ -134,9 +132,9 @@ func (s *Store) unfileAhead() error {
 }
 
 // namedByVoter starts anew for each voter, since the last may have been of a history that was given up.
-func (s *Store) namedByVoter() map[key]bool {
-	if voter := s.ahead.voters.Load(); s.named == nil || s.namedBy != voter {
-		s.named, s.namedBy = map[key]bool{}, voter
+func (s *Store) namedByVoter() keys {
+	if voter := s.ahead.voters.Load(); s.namedBy != voter {
+		s.named, s.namedBy = keys{}, voter
 	}
 	return s.named
 }
@@ -149,18 +147,20 @@ func (s *Store) SpareGivenUp(era *identity.Era, floor uint64) (uint64, error) {
 	}
 	s.filing.Lock()
 	defer s.filing.Unlock()
-	named, present := s.namedByVoter(), s.places.present()
-	for _, k := range present[:present.above(floor)] {
-		if named[k] = named[k] || !s.givenUp(era, k); named[k] {
-			continue
+	expired := s.places.present().upTo(floor)
+	for k := range expired.oldest(clearStep).all() {
+		if !s.namedByVoter().has(k) && s.givenUp(era, k) {
+			return k.after, s.unfileIfRoom(k)
 		}
-		delete(named, k)
-		return k.after, s.unfileIfRoom(k)
+		s.named = s.named.with(k)
+	}
+	if expired.len() > clearStep {
+		floor = expired.oldest(clearStep).top()
 	}
 	return floor, nil
 }
 
-// clearStep bounds the chapters that ClearGivenUp looks into at once, since the voter's questions wait for it.
+// clearStep bounds the chapters that are looked into at once, since the voter's questions wait for it.
 const clearStep = 64
 
 // clearing says that no chapter up to a height was given up by the recovery with some serial, or by an earlier one.
@@ -178,16 +178,14 @@ func (s *Store) ClearGivenUp(era *identity.Era) (cleared bool, _ error) {
 	if s.cleared.serial != recovery.Serial {
 		s.cleared = clearing{serial: recovery.Serial}
 	}
-	named, present := s.namedByVoter(), s.places.present()
-	for i, k := range present[present.above(s.cleared.height):] {
-		if i == clearStep {
-			return false, nil
-		} else if !named[k] && s.givenUp(era, k) {
+	left := s.places.present().beyond(s.cleared.height)
+	for k := range left.oldest(clearStep).all() {
+		if !s.namedByVoter().has(k) && s.givenUp(era, k) {
 			return false, s.unfileIfRoom(k)
 		}
 		s.cleared.height = k.height
 	}
-	return !slices.ContainsFunc(s.Loose(), func(ref batch.Ref) bool { return uint64(ref.Stream) <= recovery.Serial }), nil
+	return left.len() <= clearStep && !slices.ContainsFunc(s.Loose(), func(ref batch.Ref) bool { return uint64(ref.Stream) <= recovery.Serial }), nil
 }
 
 func (s *Store) unfileIfRoom(k key) error {
@@ -234,7 +232,7 @@ func (s *Store) unfile(k key) error {
 	}
 	s.forked = true
 	s.log.Loosen(found)
-	if err := s.writeRestart(s.places.present().without(k)); err != nil {
+	if err := s.writeRestart(s.places.present().without(k.height)); err != nil {
 		return err
 	}
 	return s.places.forget(k)

@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
@@ -20,7 +19,7 @@ func (s *Dir) PutChapterAhead(summary *chapter.Summary, body []byte) error {
 		return nil
 	}
 	if k, ok := s.catalog.all().at(summary.Height); ok {
-		if err := s.dropChapters(keys{k}); err != nil {
+		if err := s.dropChapters(keysOf(k)); err != nil {
 			return err
 		}
 	}
@@ -29,8 +28,8 @@ func (s *Dir) PutChapterAhead(summary *chapter.Summary, body []byte) error {
 
 // dropStrays removes the chapters that a next checkpoint would cover, and that are not on its chain.
 func (s *Dir) dropStrays(next *chapter.Summary) error {
-	all, latest := s.catalog.all(), s.Latest().Height
-	strays := slices.Clone(all[all.above(latest):all.above(next.Height)])
+	latest := s.Latest().Height
+	strays := s.catalog.all().between(latest, next.Height)
 	for height, hash := next.LastFinished(); height > latest; {
 		k, ok := strays.at(height)
 		if !ok {
@@ -42,26 +41,28 @@ func (s *Dir) dropStrays(next *chapter.Summary) error {
 		} else if err != nil {
 			return err
 		}
-		strays, height, hash = strays.without(k), f.After, f.Previous
+		strays, height, hash = strays.except(k), f.After, f.Previous
 	}
 	return s.dropChapters(strays)
 }
 
 // dropChapters is durable, since a restart takes every chapter below its checkpoint for proved.
 func (s *Dir) dropChapters(gone keys) error {
-	if len(gone) == 0 {
+	if gone.len() == 0 {
 		return nil
 	}
-	c, isGone := s.catalog, func(k key) bool { return slices.Contains(gone, k) }
-	for _, k := range gone {
+	c := s.catalog
+	for k := range gone.all() {
 		if err := disk.Discard(c.fs, k.name(kindChapter)); err != nil {
 			return err
 		}
 	}
 	c.locked(func() {
-		c.known, c.sound = slices.DeleteFunc(slices.Clone(c.known), isGone), slices.DeleteFunc(slices.Clone(c.sound), isGone)
+		for k := range gone.all() {
+			c.known, c.sound = c.known.except(k), c.sound.except(k)
+		}
 	})
-	for _, k := range gone {
+	for k := range gone.all() {
 		c.summaries.Remove(k)
 		c.payloadIndexes.Remove(k)
 		s.Bundles.searched.Remove(k)

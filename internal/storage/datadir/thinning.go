@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -16,11 +17,11 @@ import (
 // thinChapters takes a few more of those that Trim could, were they extracted. It always takes the oldest, in which floors move.
 func (s *Dir) thinChapters() error {
 	floors, present := s.latest().floors, s.catalog.present()
-	due := present[:present.above(min(floors.GetChapters(), s.Stable()))]
-	var thinned keys
+	due := present.between(s.History.Floor(), min(floors.GetChapters(), s.Stable()))
+	var thinned []key
 	left := censusStep
-	for i, k := range due[due.above(s.History.Floor()):] {
-		whole, err := i > 0 && s.isThinned(k), error(nil)
+	for k := range due.all() {
+		whole, err := k != due.get(0) && s.isThinned(k), error(nil)
 		if !whole && left > 0 {
 			whole, err = s.thin(k, floors)
 			left--
@@ -31,7 +32,7 @@ func (s *Dir) thinChapters() error {
 			thinned = append(thinned, k)
 		}
 	}
-	s.extracting.thinned.Store(&thinned)
+	s.extracting.thinned.Store(new(keysOf(thinned...)))
 	return nil
 }
 
@@ -75,8 +76,9 @@ func (s *Dir) thin(k key, floors *wire.Floors) (whole bool, _ error) {
 	return whole && err == nil, err
 }
 
+func (e *extracting) thinnedNow() keys { return *cmp.Or(e.thinned.Load(), &keys{}) }
+
 // isThinned reports whether a chapter lacks only bundles that no extract needs. It does not block.
 func (s *Dir) isThinned(k key) bool {
-	thinned := s.extracting.thinned.Load()
-	return thinned != nil && thinned.has(k) && s.ExtractWaitsFor() != k.height && !s.Bundles.places.hasLost(k)
+	return s.extracting.thinnedNow().has(k) && s.ExtractWaitsFor() != k.height && !s.Bundles.places.hasLost(k)
 }

@@ -154,8 +154,8 @@ func (s *Dir) raise(known *atomic.Uint64, height uint64) {
 // been copied enough, or have expired and gone. It does not block.
 func (s *Dir) Settled() uint64 {
 	removed := min(s.History.Floor(), s.Latest().Height)
-	if present := s.catalog.present(); len(present) > 0 {
-		removed = min(removed, present[0].after)
+	if oldest, ok := s.catalog.present().first(); ok {
+		removed = min(removed, oldest.after)
 	}
 	return max(s.copied.Load(), removed)
 }

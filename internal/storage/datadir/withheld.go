@@ -40,16 +40,15 @@ func (s *Dir) proveWithheld() error {
 }
 
 // topWithheld returns the kept files of the greatest height that is withheld, with any chapter first.
-func (s *Dir) topWithheld() (top keys) {
+func (s *Dir) topWithheld() (top []key) {
 	height := s.History.withheld.Load()
 	if height == 0 {
 		return nil
 	}
 	for _, topic := range slices.Insert(s.History.extracts.topics(), 0, lost.Chapters) {
-		kept := s.keptOf(topic)
-		if k, ok := kept.at(kept[:kept.above(height)].top()); ok && k.height > top.top() {
-			top = keys{k}
-		} else if ok && k.height == top.top() {
+		if k, ok := s.keptOf(topic).upTo(height).last(); ok && (len(top) == 0 || k.height > top[0].height) {
+			top = []key{k}
+		} else if ok && k.height == top[0].height {
 			top = append(top, k)
 		}
 	}
@@ -61,8 +60,7 @@ func (s *Dir) keptOf(topic wire.TopicID) keys {
 	if topic != lost.Chapters {
 		return s.History.extracts.kept(topic)
 	}
-	present := s.catalog.present()
-	return present[present.above(s.History.Floor()):]
+	return s.catalog.present().beyond(s.History.Floor())
 }
 
 // settle reports whether a file has been proved or made a gap, given that all above it are proved.
@@ -92,7 +90,7 @@ func (s *Dir) linkDownTo(k key) (link extract.Link, _ error) {
 		kept := s.keptOf(topic)
 		next, beside := kept.at(k.height)
 		if beside = beside && topic != k.topic; !beside && kept.top() > k.height {
-			next = kept[kept.above(k.height)]
+			next = kept.beyond(k.height).get(0)
 		} else if !beside {
 			continue
 		}

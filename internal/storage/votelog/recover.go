@@ -24,7 +24,7 @@ func newLog(folder disk.FS, names []string) (*Log, error) {
 	}
 	largest := min(max(disk.RoundUp(diskSize/fewestSegments), minSegment), maxSegment)
 	cfg := segment.Config{FS: folder, Kind: "votes", MinSize: minSegment, MaxSize: largest, Shape: segment.Prewrite}
-	l := &Log{fs: folder, series: segment.Open(cfg, names), next: 1, wholeFrom: 1}
+	l := &Log{fs: fewOf(folder, names), series: segment.Open(cfg, names), next: 1, wholeFrom: 1}
 	l.marked.Store(slices.Contains(names, MarkName))
 	return l, nil
 }
