@@ -64,6 +64,7 @@ type rig struct {
 	lying     bool
 	lost      lost.Set // that the members have voted
 	toldLost  int
+	sent      int // copies of events
 	tally     liar.Tally
 	accused   map[wire.Seat]int // evidence handed in
 	clients   []*simhost.Process
@@ -237,6 +238,7 @@ func (c *misstatingConn) Send(head []byte, body ...[]byte) {
 		down.Height = cmp.Or(b.understated, down.Height)
 		head = wire.Encode(&down)
 	}
+	c.broker.rig.sent += len(body)
 	c.Conn.Send(head, body...)
 }
 
@@ -311,6 +313,7 @@ type consumer struct {
 	failures  map[uint32]error
 	vouching  map[uint32]bool
 	takes     int
+	waits     *[]time.Duration // if set, it gets each event's
 	// The longest waits since they were last reset.
 	delay, vouchDelay time.Duration
 }
@@ -371,7 +374,10 @@ func (c *consumer) take(n uint32) {
 		if want := r.truth[n][offset]; !bytes.Equal(e.Event, want.Event) || e.Origin != want.Origin {
 			r.t.Fatalf("lane %d has a false event at %d", n, offset)
 		}
-		c.delay = max(c.delay, r.world.Now().Sub(r.appended[n][offset]))
+		wait := r.world.Now().Sub(r.appended[n][offset])
+		if c.delay = max(c.delay, wait); c.waits != nil {
+			*c.waits = append(*c.waits, wait)
+		}
 	}
 	c.next[n] += uint64(len(events))
 	c.commit(n)
