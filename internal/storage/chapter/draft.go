@@ -89,14 +89,9 @@ func (d *Draft) Next() *Draft {
 	next := &Draft{Bounds: d.next(), lanes: make(map[wire.TopicID][]DraftLane, len(d.lanes))}
 	next.Table, next.digests = make(Table, 0, len(d.Table)*9/8), make(Digests, 0, len(d.digests)*9/8) // or each would be copied many times
 	for topic, old := range d.lanes {
-		lanes, size := make([]DraftLane, len(old)), 0
+		lanes := make([]DraftLane, len(old))
 		for i := range old {
-			size += old[i].nextRoom()
-		}
-		room := make([]byte, size)
-		for i := range old {
-			n := old[i].nextRoom()
-			lanes[i], room = DraftLane{number: old[i].number, start: old[i].end, end: old[i].end, rest: room[:0:n]}, room[n:]
+			lanes[i] = DraftLane{number: old[i].number, start: old[i].end, end: old[i].end}
 		}
 		next.lanes[topic] = lanes
 	}
@@ -168,14 +163,11 @@ func (l *DraftLane) grow() []byte {
 	if at == len(chunk{}) {
 		l.chunks, l.rest, at = append(l.chunks, (*chunk)(l.rest)), new(chunk)[:], 0
 	} else if at == cap(l.rest) {
-		l.rest = append(make([]byte, 0, min(max(4*at, RowSize), len(chunk{}))), l.rest...)
+		l.rest = append(make([]byte, 0, max(4*at, RowSize)), l.rest...)
 	}
 	l.rest = l.rest[:at+RowSize]
 	return l.rest[at:]
 }
-
-// nextRoom is the size of the lane's first chunk in the next chapter, where it will likely get as many rows again.
-func (l *DraftLane) nextRoom() int { return min(l.count()*3/2, chunkRows) * RowSize }
 
 func (l *DraftLane) count() int { return int(l.end.End - l.start.End) }
 
