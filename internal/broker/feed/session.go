@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/group"
-	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -15,7 +14,7 @@ import (
 // session returns the live session that the consumer has a right to, or nil.
 func (c *consumer) session() *group.Worker {
 	w, live := c.feed.block.Workers.Get(wire.WorkerID(c.hello.GetWorker()))
-	if !live || !w.Is(c.conn.Peer()) || w.Group != c.hello.Group || !slices.Equal(w.Topics, lane.TopicsOf(c.hello)) {
+	if !live || !w.Is(c.conn.Peer()) || w.Group != c.hello.Group || !slices.Equal(w.Topics, c.topics) {
 		return nil
 	}
 	return w

@@ -17,6 +17,7 @@ import (
 type cursor struct {
 	fetcher     *Fetcher
 	id          lane.ID
+	strand      uint32 // what the consumer and its sources call that
 	epoch       uint64
 	committed   uint64
 	committedAt time.Time // or when it was opened
@@ -78,7 +79,7 @@ func (c *cursor) addTrackFrom(s *source, from uint64) {
 	f := c.fetcher
 	var receipt *delivery.Receipt
 	if f.cfg.Group != "" {
-		receipt = delivery.NewReceipt(f.hello, c.id.Number, c.epoch, from)
+		receipt = delivery.NewReceipt(f.hello, c.strand, c.epoch, from)
 	}
 	t := &track{Copy: c.verifier.Add(s.id, from, receipt), cursor: c, source: s, id: f.newID()}
 	if from < c.end() {
@@ -87,7 +88,7 @@ func (c *cursor) addTrackFrom(s *source, from uint64) {
 		t.headsOnly = s.role == attesting
 	}
 	c.tracks = append(c.tracks, t)
-	s.change(c.id.Number)
+	s.change(c.strand)
 	c.retireTracks()
 }
 
@@ -95,7 +96,7 @@ func (c *cursor) removeTrack(s *source) {
 	if t := c.trackOf(s); t != nil {
 		c.tracks = slices.DeleteFunc(c.tracks, func(other *track) bool { return other == t })
 		c.verifier.Remove(s.id)
-		s.change(c.id.Number)
+		s.change(c.strand)
 		c.disputed = false
 		c.repay()
 	}
@@ -113,8 +114,8 @@ func (c *cursor) fail(err error) {
 	if !c.stopped {
 		c.stop()
 		c.fetcher.post(func() {
-			if c.fetcher.cursor(c.id.Number) == c {
-				c.fetcher.cfg.Failed(c.id.Number, err)
+			if c.fetcher.cursor(c.strand) == c {
+				c.fetcher.cfg.Failed(c.strand, err)
 			}
 		})
 	}
@@ -212,7 +213,7 @@ func (f *Fetcher) announce() {
 	f.unannounced = make([]*cursor, 0, len(cursors))
 	for _, c := range cursors {
 		if len(c.ready) > 0 && !f.closed {
-			f.cfg.Ready(c.id.Number)
+			f.cfg.Ready(c.strand)
 		}
 	}
 }
@@ -236,7 +237,7 @@ func (c *cursor) mendTracks() {
 		}
 		if t.source.role == attesting && !t.headsOnly && len(f.active) == f.witnesses() {
 			t.headsOnly = true
-			t.source.change(c.id.Number)
+			t.source.change(c.strand)
 		}
 	}
 }

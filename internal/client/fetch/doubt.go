@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/query"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -21,19 +22,14 @@ const askFor = 10 * time.Second
 func (r reach) hashed() bool { return r.Chain != proof.Hash{} }
 
 // doubted lists the lanes whose positions are not known to be kept. A position may only bound its events' heights, so even a lost one is compared.
-func (h *History) doubted(c *client.Client) (lanes []*wire.LaneRange) {
-	for _, number := range slices.Sorted(maps.Keys(h.lanes)) {
-		if r := h.lanes[number]; c.Judge(r.at) != identity.Kept {
-			lanes = append(lanes, &wire.LaneRange{Lane: number, To: r.End})
-		}
-	}
-	return lanes
+func (h *History) doubted(c *client.Client) []lane.ID {
+	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(h.lanes), lane.ID.Compare), func(id lane.ID) bool { return c.Judge(h.lanes[id].at) == identity.Kept })
 }
 
 // uncompared counts what is still doubted as lost. It is empty if nothing is.
 func (h *History) uncompared(c *client.Client) string {
 	if lanes := h.doubted(c); len(lanes) > 0 {
-		return fmt.Sprintf("it had seen lane %d up to offset %d, and after a recovery the brokers did not say whether that was kept", lanes[0].Lane, lanes[0].To)
+		return fmt.Sprintf("it had seen lane %d up to offset %d, and after a recovery the brokers did not say whether that was kept", lanes[0].Number, h.lanes[lanes[0]].End)
 	}
 	return ""
 }
@@ -47,8 +43,8 @@ func (h *History) compare(c *client.Client, done func(how string)) (cancel func(
 		queries.Close()
 		done(how)
 	}
-	ask := func(q *wire.Query, lanes []*wire.LaneRange, next func()) {
-		if len(lanes) == 0 {
+	ask := func(q *wire.Query, about *wire.OffsetsQuery, next func()) {
+		if len(about.Lanes) == 0 {
 			next()
 			return
 		}
@@ -61,30 +57,40 @@ func (h *History) compare(c *client.Client, done func(how string)) (cancel func(
 				finish(fmt.Sprintf("the cluster went on from block %d, and the brokers cannot say whether its last events were kept (%v)", kept.Height, err))
 				return
 			}
-			for i, asked := range lanes {
-				r, a := seen[asked.Lane], result.Answer
+			for i, asked := range about.Lanes {
+				id := lane.ID{Topic: wire.TopicID(about.Topic), Number: asked.Lane}
+				r, a := seen[id], result.Answer
 				if i >= len(a.Offsets) || a.Offsets[i] < r.End || r.hashed() && (i >= len(a.Chains) || !bytes.Equal(a.Chains[i], r.Chain[:])) {
 					finish(fmt.Sprintf("it had seen lane %d up to offset %d, and the cluster did not keep all of that", asked.Lane, r.End))
 					return
 				}
-				if h.lanes[asked.Lane] == r { // or more came meanwhile
-					h.lanes[asked.Lane] = reach{r.Head, kept}
+				if h.lanes[id] == r { // or more came meanwhile
+					h.lanes[id] = reach{r.Head, kept}
 				}
 			}
 			next()
 		})
 	}
-	// A running hash shows by itself whether the events before it are the same. A bare end must have been reached by the cut.
-	hashed, bare := &wire.OffsetsQuery{Topic: uint32(h.seen.Topic), Time: math.MaxInt64, Chains: true}, &wire.OffsetsQuery{Topic: uint32(h.seen.Topic)}
-	for _, r := range h.doubted(c) {
-		if seen[r.Lane].hashed() {
-			hashed.Lanes = append(hashed.Lanes, r)
-		} else {
-			bare.Lanes = append(bare.Lanes, r)
+	var byTopic func(left []lane.ID)
+	byTopic = func(left []lane.ID) {
+		if len(left) == 0 {
+			finish("")
+			return
 		}
+		// A running hash shows by itself whether the events before it are the same. A bare end must have been reached by the cut.
+		topic := left[0].Topic
+		hashed, bare := &wire.OffsetsQuery{Topic: uint32(topic), Time: math.MaxInt64, Chains: true}, &wire.OffsetsQuery{Topic: uint32(topic)}
+		for ; len(left) > 0 && left[0].Topic == topic; left = left[1:] {
+			if r := (&wire.LaneRange{Lane: left[0].Number, To: seen[left[0]].End}); seen[left[0]].hashed() {
+				hashed.Lanes = append(hashed.Lanes, r)
+			} else {
+				bare.Lanes = append(bare.Lanes, r)
+			}
+		}
+		ask(&wire.Query{Height: kept.Height, Question: &wire.Query_Offsets{Offsets: hashed}}, hashed, func() {
+			ask(&wire.Query{Height: kept.Height, Question: &wire.Query_Ends{Ends: bare}}, bare, func() { byTopic(left) })
+		})
 	}
-	ask(&wire.Query{Height: kept.Height, Question: &wire.Query_Offsets{Offsets: hashed}}, hashed.Lanes, func() {
-		ask(&wire.Query{Height: kept.Height, Question: &wire.Query_Ends{Ends: bare}}, bare.Lanes, func() { finish("") })
-	})
+	byTopic(h.doubted(c))
 	return queries.Close
 }

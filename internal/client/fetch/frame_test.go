@@ -39,7 +39,7 @@ func (r *rig) frameOf(t *track) (*wire.FeedDown, []byte) {
 		part.Cost += delivery.Cost(e.Event)
 	}
 	down := &wire.FeedDown{Parts: []*wire.FeedPart{part}}
-	delivery.SignHeads(r.keys.Notary(t.source.id), 0, identitytest.TopicID, down)
+	delivery.SignHeads(r.keys.Notary(t.source.id), 0, lane.Topics{identitytest.TopicID}, down)
 	return down, body
 }
 
@@ -65,10 +65,10 @@ func TestNothingIsReleasedWithoutALastSoundCopy(t *testing.T) {
 		"wrong domain":   func(_ *rig, d *wire.FeedDown, _ []byte) { d.OnDemand = false },
 		"no bytes":       func(_ *rig, d *wire.FeedDown, _ []byte) { d.Parts[0].Origins = nil },
 		"signed by another source": func(r *rig, d *wire.FeedDown, _ []byte) {
-			delivery.SignHeads(r.keys.Notary(1), 0, identitytest.TopicID, d)
+			delivery.SignHeads(r.keys.Notary(1), 0, lane.Topics{identitytest.TopicID}, d)
 		},
 		"signed for another topic": func(r *rig, d *wire.FeedDown, _ []byte) {
-			delivery.SignHeads(r.keys.Notary(3), 0, identitytest.TopicID+1, d)
+			delivery.SignHeads(r.keys.Notary(3), 0, lane.Topics{identitytest.TopicID + 1}, d)
 		},
 	} {
 		r, c := stopped(t)
@@ -185,7 +185,7 @@ func FuzzFrames(f *testing.F) {
 			return
 		}
 		if !slices.ContainsFunc(down.Parts, func(p *wire.FeedPart) bool { return len(p.Chain) != len(lane.Head{}.Chain) }) {
-			delivery.SignHeads(r.keys.Notary(tracks[1].source.id), 0, identitytest.TopicID, down)
+			delivery.SignHeads(r.keys.Notary(tracks[1].source.id), 0, lane.Topics{identitytest.TopicID}, down)
 		}
 		for i, track := range tracks {
 			honest, honestBody := r.frameOf(track)

@@ -98,7 +98,7 @@ func (r *voucherRequest) settleForLess(f *Fetcher) {
 	}
 }
 
-func (r *voucherRequest) cut(n *need, to uint64) { n.to, r.short[n.cursor.id.Number] = to, to }
+func (r *voucherRequest) cut(n *need, to uint64) { n.to, r.short[n.cursor.strand] = to, to }
 
 // maxLostReady bounds a lane's untaken events after a hole is added, since no credit does. Each costs 1.
 const maxLostReady = 1024
@@ -125,7 +125,7 @@ func (c *cursor) passLost() {
 	for _, t := range c.tracks {
 		if t.MaySkip() && t.skipTo < c.end() {
 			t.skipTo = c.end()
-			t.source.change(c.id.Number)
+			t.source.change(c.strand)
 		}
 	}
 }

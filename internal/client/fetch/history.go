@@ -19,7 +19,7 @@ type History struct {
 
 	// seen has the era that the consumer takes events in, and the height that f+1 sources have executed there.
 	seen  client.Basis
-	lanes map[uint32]reach
+	lanes map[lane.ID]reach
 	err   error
 }
 
@@ -32,10 +32,10 @@ type reach struct {
 
 // HistoryFrom is that of a consumer which has fetched nothing yet, but has learnt what to fetch.
 func HistoryFrom(basis client.Basis) *History {
-	h := &History{seen: basis, lanes: map[uint32]reach{}}
+	h := &History{seen: basis, lanes: map[lane.ID]reach{}}
 	for number, end := range basis.Ends {
 		if end > 0 {
-			h.lanes[uint32(number)] = reach{lane.Head{End: end}, basis.Position}
+			h.lanes[lane.ID{Topic: basis.Topic, Number: uint32(number)}] = reach{lane.Head{End: end}, basis.Position}
 		}
 	}
 	return h
@@ -57,10 +57,10 @@ func (f *Fetcher) noteHeights() {
 
 // noteVerified follows each release of a cursor's events.
 func (h *History) noteVerified(c *cursor) {
-	if topic := c.id.Topic; h.seen.Topic != topic {
-		h.seen.Topic, h.lanes = topic, map[uint32]reach{}
+	if topics := c.fetcher.topics; !topics.Has(h.seen.Topic) {
+		h.seen.Topic, h.lanes = topics[0], map[lane.ID]reach{}
 	}
-	r := h.lanes[c.id.Number]
+	r := h.lanes[c.id]
 	if r.hashed() && c.end() <= r.End {
 		return
 	}
@@ -73,7 +73,7 @@ func (h *History) noteVerified(c *cursor) {
 	if c.ready[len(c.ready)-1].Lost() {
 		r.Chain = incomparable
 	}
-	h.lanes[c.id.Number] = r
+	h.lanes[c.id] = r
 }
 
 // followEra goes on in the client's era, if that has all that the consumer has seen. It follows each status.
@@ -90,6 +90,7 @@ func (f *Fetcher) followEra() {
 	case era.ID == h.seen.Era.ID || f.stopAsking != nil || h.err != nil:
 	case len(h.doubted(c)) == 0:
 		h.seen.Position = identity.Position{Era: era, Height: min(h.seen.Height, era.Last)}
+		f.Order.forgetAll()
 		for _, s := range slices.Clone(f.active) {
 			f.deactivate(s, refused)
 		}

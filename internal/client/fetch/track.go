@@ -67,7 +67,7 @@ func (t *track) subscription() *wire.FeedSubscription {
 	// The first credit waits until here, so that lanes opened together share the budget.
 	t.credit = max(t.credit, t.deserved())
 	c := t.cursor
-	return &wire.FeedSubscription{Lane: c.id.Number, Id: t.id, Epoch: c.epoch, From: t.From(), Credit: t.credit, HeadsOnly: t.headsOnly, SkipTo: t.skipTo}
+	return &wire.FeedSubscription{Lane: c.strand, Id: t.id, Epoch: c.epoch, From: t.From(), Credit: t.credit, HeadsOnly: t.headsOnly, SkipTo: t.skipTo}
 }
 
 func (t *track) receive(p *verify.Part) error {
@@ -140,7 +140,7 @@ func (c *cursor) retireTracks() {
 			continue
 		}
 		if !t.retired {
-			t.source.change(c.id.Number)
+			t.source.change(c.strand)
 		}
 		t.retired, t.progress, t.window = true, level, window{}
 	}

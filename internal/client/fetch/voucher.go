@@ -142,11 +142,11 @@ func (s *source) ask(r *voucherRequest) {
 		t := n.cursor.trackOf(s)
 		shown, hash := t.Shown(), t.Receipt()
 		receipts.Lanes = append(receipts.Lanes, &wire.FeedReceipt{
-			Lane: n.cursor.id.Number, Epoch: n.cursor.epoch, From: t.From(), To: shown.To,
+			Lane: n.cursor.strand, Epoch: n.cursor.epoch, From: t.From(), To: shown.To,
 			Hash: hash[:], Seal: shown.Seal,
 		})
 		// Credit that goes along seldom needs a message of its own.
-		s.changed = append(s.changed, n.cursor.id.Number)
+		s.changed = append(s.changed, n.cursor.strand)
 	}
 	r.asked[s.id] = true
 	s.asked = append(s.asked, ask{r, receipts, s.fetcher.loop.Now()})

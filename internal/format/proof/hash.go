@@ -53,6 +53,7 @@ const (
 	KindBatchDigest
 	KindSealBatch
 	KindSealRecord
+	KindLaneEnds
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.

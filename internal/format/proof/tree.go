@@ -181,6 +181,9 @@ func step(node *Hash, siblings []byte, turns uint64) Hash {
 	return parent(node, (*Hash)(siblings))
 }
 
+// Pair returns the root of the tree over two leaves.
+func Pair(left, right Hash) Hash { return parent(&left, &right) }
+
 func parent(left, right *Hash) Hash {
 	var b [1 + 2*Size]byte
 	b[0] = byte(KindNode)

@@ -102,7 +102,7 @@ func falsify(told func(), edit func([]lane.Entry) bool) deceit {
 			falsified = s.rewrite(part, entries, falsified)
 		}
 		if len(down.Parts) > 0 {
-			delivery.SignHeads(s.notary(), delivery.RecoveryOf(down.Root), wire.TopicID(s.hello.GetTopic()), down)
+			delivery.SignHeads(s.notary(), delivery.RecoveryOf(down.Root), lane.TopicsOf(s.hello), down)
 		}
 		return falsified
 	}

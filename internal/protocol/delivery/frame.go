@@ -112,6 +112,8 @@ func (d *decoder) set(within uint64, f *field) {
 		p.Seal = f.bytes
 	case inPart | 10<<3 | lengthTag:
 		p.Heights = f.bytes
+	case inPart | 11<<3 | lengthTag:
+		p.Ends = f.bytes
 	case inPath | 1<<3:
 		p.Path.Turns = f.number
 	case inPath | 2<<3 | lengthTag:

@@ -20,15 +20,23 @@ const maxRootSize = 80
 // ErrUnproven means that a head is not under the root that came with it.
 var ErrUnproven = errors.New("a lane's head is not under its signed root")
 
-// SignHeads proves a delivery's heads under one new signature.
-func SignHeads(notary *identity.Notary, recovery uint64, topic wire.TopicID, down *wire.FeedDown) {
+// SignHeads proves a delivery's heads, and any ends that go with them, under one new signature.
+func SignHeads(notary *identity.Notary, recovery uint64, topics lane.Topics, down *wire.FeedDown) {
 	leaves := make([]proof.Hash, len(down.Parts))
 	for i, p := range down.Parts {
-		leaves[i] = lane.Head{End: p.End, Chain: proof.Hash(p.Chain)}.Leaf(lane.ID{Topic: topic, Number: p.Lane})
+		leaves[i], p.Path = lane.Head{End: p.End, Chain: proof.Hash(p.Chain)}.Leaf(topics.Lane(p.Lane)), nil
+		if topics.Several() {
+			ends := EndsLeaf(topics, lane.NumberOf(p.Lane), p.Ends)
+			leaves[i], p.Path = proof.Pair(leaves[i], ends), &wire.Path{Siblings: ends[:]}
+		}
 	}
 	tree := proof.NewTree(leaves)
 	for i, p := range down.Parts {
-		p.Path = tree.Path(i)
+		if below := p.Path; below == nil {
+			p.Path = tree.Path(i)
+		} else {
+			tree.Extend(below, i)
+		}
 	}
 	down.Root, down.OnDemand = SignTree(notary, recovery, tree), true
 }

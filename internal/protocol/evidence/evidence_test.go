@@ -34,7 +34,7 @@ func claim(broker wire.Seat, events string, offset uint64) *wire.HeadClaim {
 		}
 	}
 	down := &wire.FeedDown{Parts: []*wire.FeedPart{{End: head.End, Chain: head.Chain[:]}}}
-	delivery.SignHeads(keys.Notary(broker), 0, identitytest.TopicID, down)
+	delivery.SignHeads(keys.Notary(broker), 0, lane.Topics{identitytest.TopicID}, down)
 	c.Root, c.OnDemand, c.Path = down.Root, true, down.Parts[0].Path
 	return c
 }

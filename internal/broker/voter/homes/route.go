@@ -60,17 +60,17 @@ func (v *Homes) findOwned(h *served) {
 		if homes := v.claims[id]; homes[len(homes)-1] != h {
 			h.elsewhere = append(h.elsewhere, uint64(id))
 		} else if live {
-			h.addOwned(h.wants[id], w.Assignment.GetGrants())
+			h.addOwned(h.wants[id], w.Topics, w.Assignment.GetGrants())
 		}
 	}
 	slices.SortFunc(h.owned, lane.ID.Compare)
 	slices.SortFunc(h.near, lane.ID.Compare)
 }
 
-func (h *served) addOwned(want *wire.HomeWant, grants []*wire.Grant) {
+func (h *served) addOwned(want *wire.HomeWant, topics lane.Topics, grants []*wire.Grant) {
 	for _, number := range want.Lanes {
 		if _, owned := slices.BinarySearchFunc(grants, number, func(g *wire.Grant, n uint32) int { return cmp.Compare(g.Lane, n) }); owned {
-			id := lane.ID{Topic: wire.TopicID(want.Topic), Number: number}
+			id := topics.Lane(number)
 			h.owned = append(h.owned, id)
 			if _, far := slices.BinarySearch(want.FarBehind, number); !far {
 				h.near = append(h.near, id)

@@ -1,7 +1,7 @@
 // Package verify is the rule by which a consumer trusts an event: f+1 distinct brokers have
 // signed heads that the same events lead to. One of those brokers is honest.
 //
-// An event counts as lost by the same rule: f+1 brokers say that the members have voted so.
+// An event counts as lost by the same rule: f+1 brokers say that the members have voted so. And so does a strand as quiet: see Horizon.
 //
 // Nothing else makes an event trusted, and nothing here depends on time, credit or which brokers
 // are asked. OpenParts checks that heads lie under a root, Copy.Receive checks that events lead to a head,

@@ -32,8 +32,8 @@ func (o offer) part(t *testing.T, keys *identitytest.Keys) *verify.Part {
 		Lane: o.lane, Before: before.Chain[:], End: head.End, Chain: head.Chain[:],
 		Cost: delivery.Cost(body), Origins: delivery.AppendOrigin(nil, lane.Origin{}),
 	}}}
-	delivery.SignHeads(keys.Notary(o.signer), 0, identitytest.TopicID, down)
-	parts, err := verify.OpenParts(nil, keys.Cluster, identitytest.TopicID, o.signer, down, body)
+	delivery.SignHeads(keys.Notary(o.signer), 0, lane.Topics{identitytest.TopicID}, down)
+	parts, err := verify.OpenParts(nil, keys.Cluster, lane.Topics{identitytest.TopicID}, o.signer, down, body)
 	if err != nil {
 		t.Fatal(err)
 	}
