@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -63,7 +62,7 @@ func (s *session) emit() {
 		return
 	}
 	now := s.pulse.now()
-	lanes := slices.DeleteFunc(s.held(), func(l *Lane) bool { return !l.hasResults() || now.Before(l.sitsOut) || s.inRoutine(l) })
+	lanes := slices.DeleteFunc(s.held(), func(l *Lane) bool { return !l.hasResults() || now.Before(l.braid.sitsOut) || s.inRoutine(l) })
 	if wait := s.emitWait(slices.ContainsFunc(lanes, func(l *Lane) bool { return l.released || l.pressing() })); wait > 0 {
 		s.nextEmit.Within(wait)
 		return
@@ -74,7 +73,7 @@ func (s *session) emit() {
 		for _, span := range s.fetcher.Vouchable(c.spans()) {
 			ends[span.Lane] = span.To
 		}
-		c.narrow(func(l *Lane) (uint64, bool) { return ends[l.Number], true })
+		c.narrow(func(l *Lane) (uint64, bool) { return ends[l.strand], true })
 	}
 	if len(c.lanes) > 0 {
 		s.began, s.vouching = now, append(s.vouching, c)
@@ -82,52 +81,56 @@ func (s *session) emit() {
 	}
 }
 
-// inRoutine reports whether a request is about to move the lane's committed offset.
+// inRoutine reports whether a request is about to move one of the lane's committed offsets.
 func (s *session) inRoutine(l *Lane) bool {
-	return slices.ContainsFunc(s.routine, func(c *commit) bool { return slices.Contains(c.lanes, l) })
+	return slices.ContainsFunc(s.routine, func(c *commit) bool {
+		return slices.ContainsFunc(c.lanes, func(other *Lane) bool { return other.braid == l.braid })
+	})
 }
 
 // gather takes as much as fits in one batch, from the lanes that have waited longest.
 func (s *session) gather(lanes []*Lane) *commit {
-	slices.SortFunc(lanes, func(a, b *Lane) int { return cmp.Compare(a.results[0].turn, b.results[0].turn) })
-	entries := map[*Lane]*wire.LaneCommit{}
-	var bytes, events, rejections int
-	for _, l := range lanes[:min(len(lanes), group.MaxCommitLanes)] {
-		entry := l.entry()
-		for _, r := range l.resultsTo(entry.Offset) {
+	slices.SortStableFunc(lanes, func(a, b *Lane) int { return cmp.Compare(a.braid.firstResults().turn, b.braid.firstResults().turn) })
+	c := &commit{}
+	var bytes, events int
+	for together := range byBraid(lanes) {
+		entries := entriesOf(together)
+		for _, r := range resultsIn(together, func(l *Lane) uint64 { return entries[slices.Index(together, l)].Offset }) {
 			if bytes+r.Bytes > MaxResultBytes || events+len(r.Events) > batch.MaxEvents {
-				cut(entry, r.from)
+				cut(entries[slices.Index(together, r.lane)], r.from)
 				break
 			}
 			bytes, events = bytes+r.Bytes, events+len(r.Events)
 		}
-		if rejections += len(entry.Rejections); rejections > group.MaxRejections {
+		align(together, entries)
+		if c.rejections += countRejections(entries); c.rejections > group.MaxRejections || len(c.lanes)+len(together) > group.MaxCommitLanes {
 			break
 		}
-		entries[l] = entry
+		c.lanes, c.entries = append(c.lanes, together...), append(c.entries, entries...)
 	}
-	c := &commit{lanes: slices.SortedFunc(maps.Keys(entries), byNumber)}
-	for _, l := range c.lanes {
-		c.entries = append(c.entries, entries[l])
-	}
+	c.sort()
 	c.narrow(func(*Lane) (uint64, bool) { return 0, false })
 	return c
 }
 
 // narrow ends each lane at a call, and by any bound that it is given. It leaves out those that then do not advance.
 func (c *commit) narrow(bound func(*Lane) (uint64, bool)) {
-	lanes, entries := c.lanes, c.entries
-	c.lanes, c.entries = nil, nil
-	for i, l := range lanes {
-		entry := entries[i]
+	for i, l := range c.lanes {
+		entry := c.entries[i]
 		if to, bounded := bound(l); bounded && to < entry.Offset {
 			cut(entry, to)
 		}
 		if entry.Offset > l.done { // its results were given up since it was gathered
 			cut(entry, l.done)
 		}
-		if l.endAtCall(entry); !l.lost && entry.Offset > l.committed {
-			c.lanes, c.entries = append(c.lanes, l), append(c.entries, entry)
+		l.endAtCall(entry)
+	}
+	c.align()
+	lanes, entries := c.lanes, c.entries
+	c.lanes, c.entries = nil, nil
+	for i, l := range lanes {
+		if !l.lost && entries[i].Offset > l.committed {
+			c.lanes, c.entries = append(c.lanes, l), append(c.entries, entries[i])
 		}
 	}
 }
@@ -135,7 +138,7 @@ func (c *commit) narrow(bound func(*Lane) (uint64, bool)) {
 // stuckAt reports whether vouchers that end at an offset divide the lane's first call, which has waited long enough for
 // better ones. Gaps in the brokers' histories may leave no f+1 that can ever vouch for all of it.
 func (l *Lane) stuckAt(to uint64) bool {
-	if !l.hasResults() || l.unsure {
+	if len(l.results) == 0 || l.braid.unsure() {
 		return false
 	}
 	h, first := l.session.holder, l.results[0]
@@ -149,24 +152,18 @@ func (s *session) sendResults(c *commit, v fetch.Vouched) {
 	}
 	s.vouching = nil
 	for _, l := range c.lanes {
-		if to, short := v.Short[l.Number]; short && l.stuckAt(to) {
+		if to, short := v.Short[l.strand]; short && l.stuckAt(to) {
 			l.giveUp(to)
 		}
 	}
-	if c.narrow(func(l *Lane) (uint64, bool) { to, short := v.Short[l.Number]; return to, short }); len(c.lanes) == 0 {
+	if c.narrow(func(l *Lane) (uint64, bool) { to, short := v.Short[l.strand]; return to, short }); len(c.lanes) == 0 {
 		s.emit()
 		return
 	}
 	h := s.holder
-	emission := &wire.Emission{Group: h.Group, Topic: uint32(h.Topic)}
-	var events []lane.Fields
+	emission, events := c.emission()
 	for i, l := range c.lanes {
-		before := len(events)
-		for _, r := range l.resultsTo(c.entries[i].Offset) {
-			events = append(events, r.Events...)
-		}
-		emission.From, emission.Results = append(emission.From, l.committed), append(emission.Results, uint32(len(events)-before))
-		l.releasing = c.entries[i].Release
+		l.braid.setReleasing(c.entries[i].Release)
 	}
 	h.outlet.send(s.request(c, v.Vouchers), emission, events, func(result *wire.GroupResult, err error) {
 		if h.arrived(c); errors.Is(err, client.ErrLimit) {
@@ -178,6 +175,26 @@ func (s *session) sendResults(c *commit, v fetch.Vouched) {
 	})
 }
 
+// emission returns the commit's results, those of each lane in the order of their calls, and what they came of.
+func (c *commit) emission() (e *wire.Emission, events []lane.Fields) {
+	h := c.lanes[0].session.holder
+	e = &wire.Emission{Group: h.Group, Results: make([]uint32, len(c.lanes))}
+	e.Topic, e.MoreTopics = h.topics().Wire()
+	for _, l := range c.lanes {
+		e.From = append(e.From, l.committed)
+	}
+	for together := range byBraid(c.lanes) {
+		for _, r := range resultsIn(together, func(l *Lane) uint64 { return c.entries[c.index(l)].Offset }) {
+			i := c.index(r.lane)
+			events, e.Results[i] = append(events, r.Events...), e.Results[i]+uint32(len(r.Events))
+			if r.lane.braid.several() {
+				e.Runs = append(e.Runs, wire.PackIDs(uint64(i), uint64(len(r.Events)))...)
+			}
+		}
+	}
+	return e, events
+}
+
 func (s *session) concludeResults(c *commit, emission *wire.Emission, result *wire.GroupResult, accepted bool) {
 	s.interval = cmp.Or(time.Duration(result.GetCommitInterval()), s.interval)
 	again := s.vouchersLapsed(result)
@@ -187,7 +204,7 @@ func (s *session) concludeResults(c *commit, emission *wire.Emission, result *wi
 			l.report(emission.From[i], c.entries[i].Offset)
 			continue
 		}
-		l.releasing = false
+		l.braid.setReleasing(false)
 		var verdict *wire.LaneVerdict // none if the whole failed
 		if len(result.GetLanes()) > 0 {
 			verdict = result.Lanes[i]
@@ -195,7 +212,7 @@ func (s *session) concludeResults(c *commit, emission *wire.Emission, result *wi
 		if code := verdict.GetCode(); code == wire.LaneVerdict_WRONG_START { // an earlier try was accepted unheard
 			l.accepted(&wire.LaneCommit{Offset: verdict.From, Trouble: l.troubleKnown})
 		} else if code != wire.LaneVerdict_ACCEPTED && !again { // news of its loss is most likely on its way
-			l.sitsOut = s.pulse.now().Add(s.interval)
+			l.braid.sitsOut = s.pulse.now().Add(s.interval)
 		}
 	}
 	s.flushSoon()
@@ -206,7 +223,7 @@ func (s *session) giveUpGrown(c *commit, why error) {
 	for _, l := range c.lanes {
 		switch {
 		case l.lost:
-		case l.unsure:
+		case l.braid.unsure():
 			s.holder.Stop(fmt.Errorf("appending the worker's results: %w", why))
 		case l.hasResults():
 			l.giveUp(0)

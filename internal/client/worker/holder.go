@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
@@ -32,7 +33,9 @@ type Config struct {
 	Group, Name string
 	// Topic, unless it is 0, must be that of the group.
 	Topic wire.TopicID
-	// Basis is what that id rests on.
+	// MoreTopics has all the others of a group with several. A join puts them in the group's order.
+	MoreTopics []wire.TopicID
+	// Basis is what those ids rest on.
 	Basis    client.Basis
 	Observer Observer
 }
@@ -99,6 +102,8 @@ func Hold(config Config, user User) *Holder {
 	h.outlet.openIfExpected()
 	return h
 }
+
+func (c *Config) topics() lane.Topics { return append(lane.Topics{c.Topic}, c.MoreTopics...) }
 
 // Leave asks the user for every lane back, and stops once all are handed over.
 func (h *Holder) Leave() {
@@ -181,7 +186,8 @@ func (h *Holder) join() {
 	if h.leaving || h.stopped {
 		return
 	}
-	join := &wire.Join{Group: h.Group, Name: h.Name, Topic: uint32(h.Topic), Again: h.everJoined, GroupId: h.groupID}
+	join := &wire.Join{Group: h.Group, Name: h.Name, Again: h.everJoined, GroupId: h.groupID}
+	join.Topic, join.MoreTopics = h.topics().Wire()
 	// If two joins were executed, lanes would go to a session that nobody keeps.
 	request, staying := groupRequest(&wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: join}}), func() bool { return !h.leaving }
 	h.cancelJoin = h.Client.SubmitToRetry(request, requestDeadline, staying, func(outcome *wire.Result, err error) {
@@ -189,7 +195,8 @@ func (h *Holder) join() {
 		result := outcome.GetGroup()
 		switch {
 		case err == nil:
-			h.everJoined, h.Topic, h.groupID = true, wire.TopicID(result.Config.Topic), result.GroupId
+			topics := lane.TopicsOf(result.Config)
+			h.everJoined, h.Topic, h.MoreTopics, h.groupID = true, topics[0], topics[1:], result.GroupId
 			h.HandoffDeadline = time.Duration(result.Config.HandoffDeadline)
 			h.session = newSession(h, result)
 		case h.final(err):

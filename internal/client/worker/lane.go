@@ -11,9 +11,10 @@ import (
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
-// Lane is one epoch of a lane, as its owner holds it.
+// Lane is one epoch of a lane, as its owner holds it. A group of several topics grants one for each topic, and takes them back together.
 type Lane struct {
 	Worker wire.WorkerID
+	Topic  wire.TopicID
 	Number uint32
 	Epoch  uint64
 	From   uint64 // the first offset of the epoch
@@ -21,10 +22,14 @@ type Lane struct {
 	OnAccepted func()
 
 	session *session
+	strand  uint32 // what the group and the fetcher call it
+	braid   *braid
 	wanted  wire.Cause
 	lost    bool
 	births  []uint64 // as in its grant
 	until   *uint64  // likewise
+	final   bool     // likewise
+	beyond  uint64   // the height of the event at until, once that has been fetched
 
 	taken, done, committed uint64
 	reached                uint64 // the most that was taken before a Rewind
@@ -47,7 +52,7 @@ type Lane struct {
 // and the user is woken when that ends.
 func (l *Lane) Take() (first uint64, events []fetch.Event) {
 	if first, events = l.take(); len(events) > 0 {
-		l.session.fetcher.Handling(l.Number, l.taken)
+		l.session.fetcher.Handling(l.strand, l.taken)
 	}
 	return first, events
 }
@@ -58,8 +63,11 @@ func (l *Lane) take() (first uint64, events []fetch.Event) {
 	if l.released && !owed || !l.Leased() || l.Left(l.taken) == 0 {
 		return l.taken, nil
 	}
-	if _, events = l.session.fetcher.Take(l.Number); len(events) == 0 {
+	if _, events = l.session.fetcher.Take(l.strand); len(events) == 0 {
 		return l.taken, nil
+	}
+	if left := l.Left(l.taken); left < uint64(len(events)) {
+		l.beyond = events[left].Origin.Height
 	}
 	first, events = l.taken, events[:min(uint64(len(events)), l.Left(l.taken))]
 	if l.taken += uint64(len(events)); owed && !l.Owes() {
@@ -78,7 +86,7 @@ func (l *Lane) Left(offset uint64) uint64 {
 }
 
 // Ready returns the cost of what Take would return, and the lane's share of memory.
-func (l *Lane) Ready() (cost, share uint64) { return l.session.fetcher.Ready(l.Number) }
+func (l *Lane) Ready() (cost, share uint64) { return l.session.fetcher.Ready(l.strand) }
 
 // Rewind starts the lane again at Next, and reports whether it could. It cannot until all
 // before that is committed, since the sources' receipts go with the old subscriptions.
@@ -88,7 +96,7 @@ func (l *Lane) Rewind() bool {
 		return false
 	}
 	l.reached, l.taken = l.finishable(), l.done
-	l.session.fetcher.Open(l.Number, l.Epoch, l.done)
+	l.session.fetcher.Open(l.strand, l.Epoch, l.done)
 	return true
 }
 
@@ -119,9 +127,10 @@ func (l *Lane) Finish(offset uint64) {
 	if offset = min(offset, l.finishable()); offset > l.done && !l.released {
 		l.uncommitted.Join(measure.Cohort{Since: l.session.pulse.now(), Events: int(offset - l.done)})
 		l.done, l.trouble = offset, ""
+		l.braid.finished(l)
 		l.hurryAtBirth()
 		if l.Owes() && !l.lost {
-			l.session.fetcher.Finished(l.Number, offset)
+			l.session.fetcher.Finished(l.strand, offset)
 		}
 		// On a machine that is short of processors, the timer waits behind the events.
 		if !l.lost && l.session.pulse.now().After(l.session.overdue) {
@@ -159,11 +168,13 @@ func (l *Lane) Reject(reason string) {
 // SetTrouble shows, to all who describe the group, why the lane is stuck at Next.
 func (l *Lane) SetTrouble(trouble string) { l.trouble = clip(trouble) }
 
-// Release hands the lane back at once, with a last commit of all that is finished.
+// Release hands the lane back at once in all its topics, with a last commit of all that is finished.
 func (l *Lane) Release() {
 	if !l.released && !l.lost {
-		l.released = true
-		l.discardUnwanted()
+		for _, strand := range l.braid.strands {
+			strand.released = true
+			strand.discardUnwanted()
+		}
 		l.session.flushSoon()
 	}
 }
@@ -174,9 +185,9 @@ func (l *Lane) discardUnwanted() {
 	if !l.released || l.Owes() {
 		return
 	}
-	l.session.fetcher.EndAt(l.Number, l.done)
+	l.session.fetcher.EndAt(l.strand, l.done)
 	if cost, _ := l.Ready(); cost > 0 {
-		l.session.fetcher.Take(l.Number)
+		l.session.fetcher.Take(l.strand)
 	}
 }
 
@@ -184,7 +195,7 @@ func (l *Lane) advanced() bool { return l.done != l.committed }
 
 // entry is the lane's part of a commit, with as many rejections as one may carry.
 func (l *Lane) entry() *wire.LaneCommit {
-	c := &wire.LaneCommit{Lane: l.Number, Epoch: l.Epoch, Offset: l.done, Release: l.released}
+	c := &wire.LaneCommit{Lane: l.strand, Epoch: l.Epoch, Offset: l.done, Release: l.released}
 	if !l.released { // the group forgets it when the lane moves
 		c.Trouble = l.trouble
 	}
@@ -222,13 +233,14 @@ func (l *Lane) accepted(c *wire.LaneCommit) {
 	l.session.holder.Client.Loop.Measures().Observe(measure.Commit, l.uncommitted.TakeAllBut(l.done-c.Offset), l.session.pulse.now())
 	l.committed, l.troubleKnown = c.Offset, c.Trouble
 	l.forgetResults(c.Offset)
+	l.braid.forgetSteps()
 	l.rejections = slices.DeleteFunc(l.rejections, func(r Rejection) bool { return r.Offset < c.Offset })
 	mayBeWaiting := l.entries > 0 // even if the session has had room since
 	if l.recountEntries(); l.pressing() || l.released && len(c.Rejections) == group.MaxRejections {
 		l.Hurry()
 	}
 	if !l.lost {
-		l.session.fetcher.Committed(l.Number, c.Offset)
+		l.session.fetcher.Committed(l.strand, c.Offset)
 	}
 	if l.OnAccepted != nil {
 		l.OnAccepted()

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -38,9 +39,10 @@ func (s *session) packReleases(lanes []*Lane) (commits []*commit) {
 		return pack(lanes)
 	}
 	bySources := map[string][]*Lane{}
-	for _, l := range lanes {
-		sources := fmt.Sprint(s.fetcher.Foremost(fetch.Span{Lane: l.Number, From: l.committed, To: l.done}))
-		bySources[sources] = append(bySources[sources], l)
+	for together := range byBraid(lanes) {
+		l := slices.MaxFunc(together, func(a, b *Lane) int { return cmp.Compare(a.done-a.committed, b.done-b.committed) })
+		sources := fmt.Sprint(s.fetcher.Foremost(fetch.Span{Lane: l.strand, From: l.committed, To: l.done}))
+		bySources[sources] = append(bySources[sources], together...)
 	}
 	for _, sources := range slices.Sorted(maps.Keys(bySources)) {
 		commits = append(commits, pack(bySources[sources])...)
@@ -51,7 +53,7 @@ func (s *session) packReleases(lanes []*Lane) (commits []*commit) {
 // markOvertaken is for a routine commit that is being submitted.
 func (s *session) markOvertaken(first *commit) {
 	shared := func(l *Lane) bool { // the lanes of a commit are in order
-		_, found := slices.BinarySearchFunc(first.lanes, l, byNumber)
+		_, found := slices.BinarySearchFunc(first.lanes, l, byStrand)
 		return found
 	}
 	for _, c := range s.routine {
@@ -74,7 +76,7 @@ func (l *Lane) addSpan(spans []fetch.Span, to uint64) []fetch.Span {
 	if l.lost || l.released || l.hasResults() || to <= l.committed {
 		return spans
 	}
-	return append(spans, fetch.Span{Lane: l.Number, From: l.committed, To: to})
+	return append(spans, fetch.Span{Lane: l.strand, From: l.committed, To: to})
 }
 
 func (s *session) commitSpans(spans []fetch.Span) {

@@ -17,8 +17,8 @@ func (r *Runner) keepPace() { r.Holder.keepPace(&r.gauge, r.measure) }
 
 func (r *Runner) measure(now time.Time, held []*Lane) []*laneGauge {
 	g, s := &r.gauge, r.session
-	lanes := make([]*laneGauge, len(held))
-	for i, l := range held {
+	lanes := make([]*laneGauge, len(held)/(1+len(r.MoreTopics)))
+	for i, l := range held[:len(lanes)] { // the first topic's strands stand for their lanes
 		lanes[i] = &r.runs[l.Number].laneGauge
 	}
 	if 0 < r.MaxCalls && r.MaxCalls < len(lanes) {

@@ -36,6 +36,7 @@ type Results struct {
 // callResults are those of the call that handled [from, to).
 type callResults struct {
 	Results
+	lane     *Lane
 	from, to uint64
 	at       time.Time // when it returned
 	turn     uint64    // counts the session's calls with results
@@ -44,11 +45,10 @@ type callResults struct {
 // laneResults is what a lane has emitted and not committed.
 type laneResults struct {
 	results []callResults
-	turn    uint64    // of its last call with any
-	most    int       // events of a call, or 0 until one has emitted too much
-	callEnd uint64    // no call goes across this offset
-	sitsOut time.Time // until when, since it failed a commit
-	unsure  bool      // that commit may have been accepted unheard
+	turn    uint64 // of its last call with any
+	most    int    // events of a call, or 0 until one has emitted too much
+	callEnd uint64 // no call goes across this offset
+	unsure  bool   // its last commit may have been accepted unheard
 }
 
 // mostEvents bounds the lane's next call.
@@ -73,7 +73,7 @@ func (l *Lane) keep(outcome error) bool {
 	}
 	if s := l.session; len(h.Results.Events) > 0 {
 		s.turns, s.unsent = s.turns+1, s.unsent+h.Results.Bytes
-		l.results, l.turn = append(l.results, callResults{h.Results, l.done, l.done + uint64(h.Events), s.pulse.now(), s.turns}), s.turns
+		l.results, l.turn = append(l.results, callResults{h.Results, l, l.done, l.done + uint64(h.Events), s.pulse.now(), s.turns}), s.turns
 		s.backedUp = s.backedUp || s.unsent >= maxUnsentBytes
 		s.emitSoon()
 	}
@@ -81,7 +81,29 @@ func (l *Lane) keep(outcome error) bool {
 }
 
 // hasResults reports whether only a batch may commit the lane.
-func (l *Lane) hasResults() bool { return len(l.results) > 0 }
+func (l *Lane) hasResults() bool { return l.braid.firstResults() != nil }
+
+// firstResults returns those of the earliest call of any strand, or nil.
+func (b *braid) firstResults() (first *callResults) {
+	for _, l := range b.strands {
+		if len(l.results) > 0 && (first == nil || l.results[0].turn < first.turn) {
+			first = &l.results[0]
+		}
+	}
+	return first
+}
+
+func (b *braid) unsure() bool { return b.any(func(l *Lane) bool { return l.unsure }) }
+
+// resultsIn returns those that some of one braid's strands have below their bounds, in the order of their calls.
+func resultsIn(lanes []*Lane, bound func(*Lane) uint64) []callResults {
+	all := slices.Clip(lanes[0].resultsTo(bound(lanes[0])))
+	for _, l := range lanes[1:] {
+		all = append(all, l.resultsTo(bound(l))...)
+	}
+	slices.SortFunc(all, func(a, b callResults) int { return cmp.Compare(a.turn, b.turn) })
+	return all
+}
 
 // resultsTo returns those of the calls that end by an offset.
 func (l *Lane) resultsTo(offset uint64) []callResults {
@@ -121,11 +143,17 @@ func (s *session) resumeCalls() {
 // giveUp is for results that cannot be committed. Their calls have succeeded, so they may come again only in a
 // new epoch, which tells the user to forget them. If the worker gets that epoch, no call of it goes across callEnd.
 func (l *Lane) giveUp(callEnd uint64) {
-	first := l.results[0].from
-	l.forgetResults(l.done)
-	l.done, l.session.callEnds[l.Number] = first, callEnd
-	l.rejections = slices.DeleteFunc(l.rejections, func(r Rejection) bool { return r.Offset >= first })
-	l.recountEntries()
-	l.released, l.releasing = false, false
+	b := l.braid
+	first, bounds := b.firstResults(), b.offsets((*Lane).Next)
+	bounds[first.lane.place()], l.session.callEnds[l.strand] = first.from, callEnd
+	ends := b.prefix(bounds)
+	for place, strand := range b.strands {
+		strand.forgetResults(strand.done)
+		strand.done = ends[place]
+		strand.rejections = slices.DeleteFunc(strand.rejections, func(r Rejection) bool { return r.Offset >= strand.done })
+		strand.recountEntries()
+		strand.released, strand.releasing = false, false
+	}
+	b.forgetSteps()
 	l.Release()
 }

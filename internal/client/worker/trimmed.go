@@ -17,9 +17,9 @@ const trimmedPause = 2 * time.Second
 func (s *session) retryTrimmed(l *Lane, missing uint64, trimmed error) {
 	h := s.holder
 	h.Client.Loop.After(h.jitter(trimmedPause), func() {
-		expires := identity.OwnerOf(h.Group) != "" && h.Client.Trust.Cluster().Topic(h.Topic).GetArchiveAge() > 0
+		expires := identity.OwnerOf(h.Group) != "" && h.Client.Trust.Cluster().Topic(l.Topic).GetArchiveAge() > 0
 		switch {
-		case l.lost || l.released || s.fetcher.Verified(l.Number) != missing:
+		case l.lost || l.released || s.fetcher.Verified(l.strand) != missing:
 		case l.committed < missing || s.askingIfOvertaken:
 			s.retryTrimmed(l, missing, trimmed)
 		case expires:
@@ -42,7 +42,8 @@ func (s *session) stopIfOvertaken(l *Lane, missing uint64, trimmed error) {
 	s.askingIfOvertaken = true
 	h.submit(&wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: h.Group}}}, func(result *wire.GroupResult, _ error) {
 		s.askingIfOvertaken = false
-		if lanes := result.GetInfo().GetLanes(); !l.lost && int(l.Number) < len(lanes) && lanes[l.Number].Committed == missing {
+		rows := result.GetInfo().GetLanes()
+		if lanes := len(rows) / len(l.braid.strands); !l.lost && int(l.Number) < lanes && rows[l.place()*lanes+int(l.Number)].Committed == missing {
 			h.Stop(fmt.Errorf("the archives' age has overtaken group %q, so delete it, and create it again: %w", h.Group, trimmed))
 		} else {
 			s.refetch(l, missing, trimmed)
