@@ -70,6 +70,18 @@ func SplitTopic(name string, lanes int) Change {
 	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) error { return identity.Split(c, c.Topics[i], lanes) })
 }
 
+// SplitTopics is [SplitTopic] for several at once. Topics that share a group that was voted for can be split only so.
+func SplitTopics(names []string, lanes int) Change {
+	return Change{apply: func(c *wire.Cluster) error {
+		for _, name := range names {
+			if err := SplitTopic(name, lanes).apply(c); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
+}
+
 // AddDictionary has producers compress a topic's later values, with a dictionary made from some typical ones.
 // It holds samples whole, every member can read it, and it is kept for ever, so give invented ones.
 func AddDictionary(topic string, samples [][]byte) Change {
@@ -99,6 +111,9 @@ func DeleteTopic(name string) Change {
 // the oldest kept events. [Client.OffsetsAt] gives the offsets for a time. Each lane must
 // hold its start, or end there, until the proposal is applied. A name can be used
 // again only in a later proposal than the one that deletes its group.
+//
+// With several topics, start has all the lanes of the first, then those of the second, and so on.
+// It must be past any split that the topics did not have together.
 func CreateGroup(group GroupConfig, start []uint64) Change {
 	return Change{group: group.Name, creates: true, apply: func(c *wire.Cluster) error {
 		created, err := config.Group(group).Wire(c, start)

@@ -20,7 +20,7 @@ import (
 //
 // Only the member's own proofs list the group's commits. A search of its ledger from before the member last deleted any
 // such group must give [HistoryFilter.GroupID]. A limited certificate cannot name one, but the pattern MEMBER* covers
-// them all. The group is deleted with its topic, or when the member may no longer read that.
+// them all. The group is deleted with any of its topics, when the member may no longer read one, or when one is split without the others.
 func (a Admin) ApplyOwn(ctx context.Context, change Change) error {
 	conn := a.client.conn
 	if _, err := conn.Describe(ctx); err != nil {
@@ -58,6 +58,9 @@ func (a Admin) ApplyOwn(ctx context.Context, change Change) error {
 		} else if len(op.Group.Members) == 0 {
 			op.Group.Members = []uint32{uint32(self)}
 		}
+	}
+	if len(op.Group.MoreTopics) > 0 && current.Rules() < identity.SeventhRules { // which would make it with only the first
+		return invalid(fmt.Errorf("version %d of the rules gives a group only one topic: run tallylog cluster upgrade first", current.Rules()))
 	}
 	if err := a.checkStarts(ctx, current, draft); err != nil {
 		return err

@@ -47,7 +47,10 @@ type TopicConfig struct {
 // GroupConfig is a group's topic, access list and timeouts. Zero means the default.
 type GroupConfig struct {
 	Name  string `toml:"name" json:"name"`
-	Topic string `toml:"topic" json:"topic"`
+	Topic string `toml:"topic,omitempty" json:"topic"`
+	// Topics takes the place of Topic for a group of two to eight, which must have equal numbers of lanes, and 4,096 at
+	// most together. Lane i of all of them has one owner, which gets their events by block, and within a block in this order.
+	Topics []string `toml:"topics,omitempty" json:"topics,omitempty"`
 	// Members names those that may work in it, or is "*" for all.
 	Members []string `toml:"members" json:"members"`
 	// Copies is "full" if f+1 brokers each send a worker the bytes, and "digest" if only one does. Digest cut
@@ -69,6 +72,9 @@ type GroupConfig struct {
 	// MayStall is how many of its members may be hostile, by default f and every participant that has a worker. Only delays depend on it.
 	MayStall uint32 `toml:"may_stall,omitempty" json:"may_stall,omitzero"`
 }
+
+// AllTopics returns Topics, or else Topic.
+func (g GroupConfig) AllTopics() []string { return config.OneOrSeveral(g.Topic, g.Topics) }
 
 // Card is what a member tells the others about itself. It holds no secret. A participant's has no address or broker key.
 type Card struct {

@@ -17,7 +17,16 @@ import (
 // checkStarts refuses a configuration with a new group whose start a lane does not hold now, or whose end retention has passed.
 // Votes are counted ahead of execution, which alone knows the lanes, so brokers cannot refuse one for that.
 func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next *wire.Cluster) error {
+	var parts []*wire.Group
 	for _, g := range next.GetGroups() {
+		if current.Group(g.Name) == nil && len(g.MoreTopics) > 0 {
+			if err := checkSplits(ctx, a.client, current, g); err != nil {
+				return err
+			}
+		}
+		parts = append(parts, identity.PartsOf(g)...)
+	}
+	for _, g := range parts {
 		until := identity.BoundsOf(g).Until
 		if len(g.Start)+len(until) == 0 || current.Group(g.Name) != nil {
 			continue
@@ -59,6 +68,32 @@ func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next 
 	return nil
 }
 
+// checkSplits refuses a new group that would read across a split which its topics did not have together.
+func checkSplits(ctx context.Context, c *Client, current *identity.Cluster, g *wire.Group) error {
+	topics := lane.TopicsOf(g)
+	splits, starts := make([]lane.Splits, len(topics)), make([][]uint64, len(topics))
+	for place, part := range identity.PartsOf(g) {
+		topic := current.Topic(topics[place])
+		if topic.GetFirstLanes() == 0 {
+			continue
+		}
+		o, err := c.conn.CurrentOutline(ctx, topic.Name)
+		if errors.Is(err, ErrDenied) {
+			return nil // execution checks
+		} else if err != nil {
+			return client.Unasked(err)
+		}
+		if splits[place], starts[place] = o.Lanes.GetTopic().GetSplits(), part.Start; len(part.Start) == 0 {
+			starts[place] = o.Lanes.GetTopic().GetStarts()
+		}
+	}
+	if place := lane.SplitApart(splits, starts); place >= 0 {
+		return invalid(fmt.Errorf("topic %s was split without the other topics of group %s, so a key's earlier events lie in lanes of different numbers: start the group after that split",
+			current.Topic(topics[place]).Name, g.Name))
+	}
+	return nil
+}
+
 // lowerStarts moves an outline's starts toward some offsets, as far as brokers' archives go.
 func (c *Client) lowerStarts(ctx context.Context, o blocking.Outline, wanted []uint64) error {
 	q, starts := &wire.OffsetsQuery{Topic: o.Topic.Id, Archived: true}, o.Lanes.GetTopic().GetStarts()
@@ -83,7 +118,7 @@ func (c *Client) lowerStarts(ctx context.Context, o blocking.Outline, wanted []u
 // checkStart refuses a group whose start the first three rules moved into its lanes' ranges. Execution does that too,
 // but not once a worker has joined under those rules. Until the first commit, the offsets and a whole ledger still show it.
 func (c *Client) checkStart(ctx context.Context, g *wire.Group) error {
-	if len(g.Start) == 0 {
+	if len(g.Start) == 0 || len(g.MoreTopics) > 0 {
 		return nil
 	}
 	described, err := c.describeGroup(ctx, g.Name)

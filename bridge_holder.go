@@ -15,12 +15,14 @@ import (
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
-// HolderConfig says which group to join. All but Topic and Name is required. The functions are
+// HolderConfig says which group to join. All but the topics and Name is required. The functions are
 // called one at a time, and one call may stand for several changes.
 type HolderConfig struct {
 	Group string
 	// Topic, if set, must be the group's, or Hold fails with ErrNotFound.
 	Topic string
+	// Topics takes its place for a group of several, and must name them all. A holder gets each topic's events apart, in no order across them.
+	Topics []string
 	// Name is shown to all who describe the group.
 	Name string
 	// OnChange says that a lane was granted, wanted back, committed or lost, or that the holder stopped.
@@ -37,13 +39,13 @@ type Holder struct {
 	config  HolderConfig
 	group   joinable
 	room    *room
-	lanes   atomic.Pointer[map[int]*HeldLane]
+	lanes   atomic.Pointer[heldLanes]
 	stopped chan struct{}
 	err     error // set before stopped closes
 
 	// These belong to the client's loop.
 	core       *worker.Holder
-	held       map[int]*HeldLane
+	held       heldLanes
 	publishing bool
 	closing    bool
 }
@@ -56,7 +58,7 @@ func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error)
 	if err := checkWorkerName(config.Name); err != nil {
 		return nil, err
 	}
-	group, err := c.awaitGroup(ctx, config.Group, config.Topic, false)
+	group, err := c.awaitGroup(ctx, config.Group, config.Topic, config.Topics, false)
 	if err != nil {
 		return nil, err
 	}
@@ -66,9 +68,9 @@ func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error)
 func (c *Client) hold(ctx context.Context, config HolderConfig, group joinable) (*Holder, error) {
 	queue := new(callbacks)
 	config.OnChange, config.OnEvents = queue.signal(config.OnChange), queue.signal(config.OnEvents)
-	h := &Holder{client: c, config: config, group: group, stopped: make(chan struct{}), held: map[int]*HeldLane{}}
+	h := &Holder{client: c, config: config, group: group, stopped: make(chan struct{}), held: heldLanes{}}
 	h.room = newRoom(c.conn.Loop, config.OnEvents, h.committing)
-	h.lanes.Store(new(map[int]*HeldLane))
+	h.lanes.Store(new(heldLanes))
 	return blocking.Await(ctx, c.conn, h.join)
 }
 
@@ -83,16 +85,26 @@ func (h *Holder) join(done func(*Holder, error)) (cancel func()) {
 			h.publishSoon()
 		},
 	}
-	h.core = worker.Hold(worker.Config{
-		Client: h.client.conn.Core, Group: h.config.Group, Topic: h.group.expected, Basis: h.group.basis,
-		Name: h.config.Name, Observer: observer,
-	}, (*holderUser)(h))
+	h.core = worker.Hold(h.group.join(h.client, h.config.Name, observer), (*holderUser)(h))
 	h.core.StateSpeed()
 	return func() { h.core.Stop(ErrClosed) }
 }
 
-// Lanes returns the lanes now held, by number. The map must not be changed.
-func (h *Holder) Lanes() map[int]*HeldLane { return *h.lanes.Load() }
+// heldLanes has a holder's, by topic and number.
+type heldLanes map[string]map[int]*HeldLane
+
+// Lanes returns the lanes now held in a group of one topic, by number. The map must not be changed.
+func (h *Holder) Lanes() map[int]*HeldLane {
+	if all := h.LanesByTopic(); len(all) == 1 {
+		for _, lanes := range all {
+			return lanes
+		}
+	}
+	return nil
+}
+
+// LanesByTopic is Lanes for any group. Every topic has the same numbers.
+func (h *Holder) LanesByTopic() map[string]map[int]*HeldLane { return *h.lanes.Load() }
 
 // Err returns nil while the holder is in its group, and then the reason that it is not.
 func (h *Holder) Err() error {
@@ -128,9 +140,11 @@ func (h *Holder) Close(ctx context.Context) error {
 }
 
 func (h *Holder) committing() bool {
-	for _, l := range h.held {
-		if l.core.Next() > l.core.Committed() {
-			return true
+	for _, lanes := range h.held {
+		for _, l := range lanes {
+			if l.core.Next() > l.core.Committed() {
+				return true
+			}
 		}
 	}
 	return false
@@ -144,7 +158,11 @@ func (h *Holder) publishSoon() {
 	h.publishing = true
 	h.client.conn.Loop.Post(func() {
 		h.publishing = false
-		h.lanes.Store(new(maps.Clone(h.held)))
+		shown := heldLanes{}
+		for topic, lanes := range h.held {
+			shown[topic] = maps.Clone(lanes)
+		}
+		h.lanes.Store(&shown)
 		h.config.OnChange()
 	})
 }
@@ -154,10 +172,12 @@ type holderUser Holder
 
 func (u *holderUser) Wake(core *worker.Lane) {
 	h := (*Holder)(u)
-	l := h.held[int(core.Number)]
+	l := h.held[fenceOf(h.client, core, 0).Topic][int(core.Number)]
 	if l == nil {
-		l = newHeldLane(h, core)
-		h.held[l.Lane] = l
+		if l = newHeldLane(h, core); h.held[l.Topic] == nil {
+			h.held[l.Topic] = map[int]*HeldLane{}
+		}
+		h.held[l.Topic][l.Lane] = l
 		h.publishSoon()
 	}
 	if h.closing {
@@ -171,10 +191,10 @@ func (u *holderUser) Wake(core *worker.Lane) {
 
 func (u *holderUser) Drop(core *worker.Lane, cause wire.Cause) {
 	h := (*Holder)(u)
-	l := h.held[int(core.Number)]
-	delete(h.held, l.Lane)
+	l := h.held[fenceOf(h.client, core, 0).Topic][int(core.Number)]
+	delete(h.held[l.Topic], l.Lane)
 	l.lost.Store(true)
-	l.fail(Loss{Fence{l.Lane, l.Epoch, core.Next()}, causeOf(cause)})
+	l.fail(Loss{fenceOf(h.client, core, core.Next()), causeOf(cause)})
 	h.publishSoon()
 }
 
@@ -190,7 +210,7 @@ type HeldLane struct {
 }
 
 func newHeldLane(h *Holder, core *worker.Lane) *HeldLane {
-	l := &HeldLane{Fence: Fence{int(core.Number), core.Epoch, core.From}, core: core}
+	l := &HeldLane{Fence: fenceOf(h.client, core, core.From), core: core}
 	l.Stream = &Stream{client: h.client, lane: core.Number, start: core.From, next: core.From, feed: core, room: h.room, held: true, opened: core.From}
 	l.committed.Store(core.From)
 	core.OnAccepted = func() {
@@ -285,5 +305,5 @@ func (l *HeldLane) CommitPast(offset uint64, gaps []Gap, reason string) {
 // Committed returns the offset that the group is known to have accepted.
 func (l *HeldLane) Committed() uint64 { return l.committed.Load() }
 
-// Release hands the lane back, along with any commit that has started.
+// Release hands the lane back in all the group's topics, along with any commit that has started.
 func (l *HeldLane) Release() { l.client.conn.Loop.Post(l.core.Release) }

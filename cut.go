@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -53,14 +54,16 @@ func (c *Client) AwaitCommitted(ctx context.Context, group string, cut Cut) erro
 			return err
 		}
 		cluster := c.conn.Cluster()
+		part := identity.PartOf(cluster.Group(group), wire.TopicID(identity.Named(cluster.Config.Topics, cut.Topic).GetId()))
+		info = info.In(cut.Topic)
 		switch first = cmp.Or(first, info); {
 		case info.ID != first.ID:
 			return fmt.Errorf("%w: group %q %w: it was deleted and made again", ErrRefused, group, ErrNotFound)
-		case cluster.Topic(wire.TopicID(cluster.Group(group).GetTopic())).GetName() != cut.Topic || len(cut.Ends) > len(info.Lanes):
+		case part == nil || len(cut.Ends) > len(info.Lanes):
 			return invalid(fmt.Errorf("the cut is not of the topic that group %s works on", group))
 		case slices.ContainsFunc(info.Lanes, func(l GroupLane) bool { return l.End < lane.At(cut.Ends, l.Lane) }):
 			return invalid(fmt.Errorf("the lanes of group %s end before the cut", group))
-		case beginsAfter(cluster.Group(group).GetStart(), cut):
+		case beginsAfter(part.GetStart(), cut):
 			return invalid(fmt.Errorf("group %s begins after the cut, so it commits none of the events before that", group))
 		case !slices.ContainsFunc(info.Lanes, func(l GroupLane) bool { return l.Committed < lane.At(cut.Ends, l.Lane) }):
 			return nil
@@ -86,17 +89,23 @@ func beginsAfter(start []uint64, cut Cut) (after bool) {
 
 // CreateGroupUntil is [CreateGroup] for one that ends at a cut. Its workers get no later event, and it holds none back from retention.
 // With no start, it is proposed with that of the oldest kept events, and begins there or not at all.
-func CreateGroupUntil(group GroupConfig, start []uint64, until Cut) Change {
-	create := CreateGroup(group, start)
+// A group of several topics takes a cut of each, in their order.
+func CreateGroupUntil(group GroupConfig, start []uint64, until Cut, more ...Cut) Change {
+	create, cuts, topics := CreateGroup(group, start), append([]Cut{until}, more...), group.AllTopics()
 	return Change{group: group.Name, creates: true, apply: func(c *wire.Cluster) error {
-		if until.Topic != group.Topic || len(until.Ends) == 0 {
-			return fmt.Errorf("the cut is not of topic %s", group.Topic)
-		} else if beginsAfter(start, until) {
-			return fmt.Errorf("group %s would begin after its end", group.Name)
-		} else if err := create.apply(c); err != nil {
+		ends, each := make([][]uint64, len(topics)), len(start)/len(topics)
+		for place, topic := range topics {
+			if len(cuts) != len(topics) || cuts[place].Topic != topic || len(cuts[place].Ends) == 0 {
+				return fmt.Errorf("the cut is not of topic %s", strings.Join(topics, " and then "))
+			} else if beginsAfter(start[place*each:][:each], cuts[place]) {
+				return fmt.Errorf("group %s would begin after its end", group.Name)
+			}
+			ends[place] = cuts[place].Ends
+		}
+		if err := create.apply(c); err != nil {
 			return err
 		}
-		return changeBounds(group.Name, func(b *wire.GroupBounds) { b.Until = until.Ends }).apply(c)
+		return changeBounds(group.Name, func(b *wire.GroupBounds) { b.Until = lane.Joined(ends) }).apply(c)
 	}}
 }
 
@@ -104,9 +113,33 @@ func CreateGroupUntil(group GroupConfig, start []uint64, until Cut) Change {
 // approvers. The lane changes hands up to twice for that. If a worker commits the event first, nothing happens.
 // At most 64 such events may lie ahead of a group. A change that would add more fails with ErrLimit.
 func RejectEvent(group string, at Position, reason string) Change {
-	return changeBounds(group, func(b *wire.GroupBounds) {
-		b.Rejections = append(b.Rejections, &wire.VotedRejection{Lane: uint32(min(uint(at.Lane), identity.MaxLanes)), Offset: at.Offset, Reason: strings.ToValidUTF8(reason, "?")})
+	return RejectEventIn(group, "", at, reason)
+}
+
+// RejectEventIn is [RejectEvent] for an event of one of a group's several topics.
+func RejectEventIn(group, topic string, at Position, reason string) Change {
+	return changeGroup(group, func(c *wire.Cluster, i int) error {
+		place, err := placeOf(c, group, lane.TopicsOf(c.Groups[i]), topic)
+		if err != nil {
+			return err
+		}
+		rejection := &wire.VotedRejection{Lane: lane.Strand(place, uint32(min(uint(at.Lane), identity.MaxLanes))), Offset: at.Offset, Reason: strings.ToValidUTF8(reason, "?")}
+		return changeBounds(group, func(b *wire.GroupBounds) { b.Rejections = append(b.Rejections, rejection) }).apply(c)
 	})
+}
+
+// placeOf finds one of a group's topics. No name will do only if there is one.
+func placeOf(c *wire.Cluster, group string, topics lane.Topics, name string) (int, error) {
+	if name == "" && !topics.Several() {
+		return 0, nil
+	}
+	names := config.TopicNames(c, topics)
+	if place := slices.Index(names, name); place >= 0 {
+		return place, nil
+	} else if name != "" {
+		return 0, fmt.Errorf("group %s works on %s, and not on topic %s", group, strings.Join(names, " and "), name)
+	}
+	return 0, fmt.Errorf("group %s works on several topics, so name one: %s", group, strings.Join(names, " or "))
 }
 
 // fitBounds ends a proposal with what depends on the lanes' offsets, which no other Change can know.
@@ -119,20 +152,25 @@ func (a Admin) fitBounds(ctx context.Context, current *identity.Cluster) Change 
 // fixStarts has each new group that has only an end start at the oldest kept events, so that it lacks none that its approvers saw.
 func (a Admin) fixStarts(ctx context.Context, current *identity.Cluster, next *wire.Cluster) error {
 	for _, g := range next.Groups {
-		until, topic := identity.BoundsOf(g).Until, current.Topic(wire.TopicID(g.Topic))
-		if len(until) == 0 || len(g.Start) > 0 || topic == nil || current.Group(g.Name) != nil {
+		unknown := func(topic wire.TopicID) bool { return current.Topic(topic) == nil }
+		if len(identity.BoundsOf(g).Until) == 0 || len(g.Start) > 0 || slices.ContainsFunc(lane.TopicsOf(g), unknown) || current.Group(g.Name) != nil {
 			continue
 		}
-		lanes, err := a.client.DescribeTopic(ctx, topic.Name)
-		if err != nil {
-			return fmt.Errorf("group %s has no start, and its topic's oldest events cannot be found: %w", g.Name, err)
+		var byTopic [][]uint64
+		emptied := false
+		for _, part := range identity.PartsOf(g) {
+			lanes, err := a.client.DescribeTopic(ctx, current.Topic(wire.TopicID(part.Topic)).Name)
+			if err != nil {
+				return fmt.Errorf("group %s has no start, and its topic's oldest events cannot be found: %w", g.Name, err)
+			}
+			starts := make([]uint64, len(lanes))
+			for i, l := range lanes {
+				starts[i] = l.Start
+			}
+			byTopic, emptied = append(byTopic, starts), emptied || group.Emptied(starts, identity.BoundsOf(part).Until)
 		}
-		starts := make([]uint64, len(lanes))
-		for i, l := range lanes {
-			starts[i] = l.Start
-		}
-		if !group.Emptied(starts, until) { // which checkStarts refuses
-			g.Start = starts
+		if !emptied { // which checkStarts refuses
+			g.Start = lane.Joined(byTopic)
 		}
 	}
 	return nil
@@ -154,7 +192,8 @@ func (a Admin) makeRoomForRejections(ctx context.Context, current *identity.Clus
 			}
 		}
 		bounds.Rejections = slices.DeleteFunc(bounds.Rejections, func(r *wire.VotedRejection) bool {
-			goes := excess > 0 && int(r.Lane) < len(info.Lanes) && r.Offset < info.Lanes[r.Lane].Committed
+			rows, number := info.In(current.Topic(lane.TopicsOf(g).Lane(r.Lane).Topic).GetName()).Lanes, int(lane.NumberOf(r.Lane))
+			goes := excess > 0 && number < len(rows) && r.Offset < rows[number].Committed
 			if goes {
 				excess--
 			}

@@ -5,11 +5,12 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
-// DeletedGroup is a group that once had a name.
+// DeletedGroup is a group that once had a name. One that had several topics is listed once for each.
 type DeletedGroup struct {
 	// ID finds its ledger, as [HistoryFilter.GroupID]. It is 0 for a group of the cluster file or of the first rules.
 	ID    uint64
@@ -22,7 +23,9 @@ func (c *Client) DeletedGroups(ctx context.Context, name string) ([]DeletedGroup
 	groups, _, err := blocking.InOneHistory(ctx, c.conn, func(ctx context.Context) (groups []DeletedGroup, _ error) {
 		lives, err := c.pastLives(ctx, name)
 		for _, l := range lives {
-			groups = append(groups, DeletedGroup{l.id, c.conn.Cluster().Topic(l.topic).GetName()})
+			for _, topic := range l.topics {
+				groups = append(groups, DeletedGroup{l.id, c.conn.Cluster().Topic(topic).GetName()})
+			}
 		}
 		return groups, err
 	})
@@ -32,7 +35,7 @@ func (c *Client) DeletedGroups(ctx context.Context, name string) ([]DeletedGroup
 // pastLife is the time in which a deleted group had its name.
 type pastLife struct {
 	id, deletedAt uint64
-	topic         wire.TopicID
+	topics        lane.Topics
 	// follows is the height at which the first rules ended, if the name may have been used again under
 	// them. A group that had no history by then got that height as its id.
 	follows uint64
@@ -77,7 +80,7 @@ func livesIn(changes []*wire.AppliedChange, name string) (lives []pastLife) {
 	for _, step := range stepsOfGroup(changes, name) {
 		remade := identity.Remade(step.before, step.after)
 		if step.before != nil && step.after == nil || remade {
-			life.topic, life.deletedAt = wire.TopicID(step.before.Topic), step.height
+			life.topics, life.deletedAt = lane.TopicsOf(step.before), step.height
 			lives = append(lives, life)
 		}
 		if step.before == nil && step.after != nil || remade {

@@ -20,7 +20,8 @@ type GroupInfo struct {
 	ID uint64
 	// Version rises whenever the workers change, or a lane's Owner, Epoch or Moving.
 	// Under the first rules it may miss a change.
-	Version   uint64
+	Version uint64
+	// Lanes has one for each topic and lane: all those of the group's first topic, then those of the second, and so on.
 	Lanes     []GroupLane
 	Workers   []GroupWorker
 	Penalties []Penalty
@@ -29,6 +30,13 @@ type GroupInfo struct {
 	ArrivalRate, CommitRate float64
 	// Overtaken says that retention has removed events which a member's own group had not committed. It cannot go on.
 	Overtaken bool
+}
+
+// In returns the description with only the lanes of one topic, so that their numbers index them.
+func (g *GroupInfo) In(topic string) *GroupInfo {
+	in := *g
+	in.Lanes = slices.DeleteFunc(slices.Clone(g.Lanes), func(l GroupLane) bool { return l.Topic != topic })
+	return &in
 }
 
 // GroupState says what keeps a group from handling events, if anything does.
@@ -74,6 +82,7 @@ func (g *GroupInfo) CatchesUpIn() (time.Duration, bool) {
 
 // GroupLane is one lane as a group sees it.
 type GroupLane struct {
+	Topic string
 	Lane  int
 	Owner uint64 // a worker's ID, or 0 for none
 	Epoch uint64
@@ -145,23 +154,31 @@ func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error)
 	g := &GroupInfo{ID: info.GetIdentity().GetId(), Version: info.GetVersion(), Overtaken: info.GetOvertaken()}
 	g.ArrivalRate, g.CommitRate = float64(info.GetArrivalRate())/group.RatePeriod.Seconds(), float64(info.GetCommitRate())/group.RatePeriod.Seconds()
 	config := c.conn.Cluster().Group(name)
-	until, voted := identity.BoundsOf(config).Until, lane.Set(config.GetPaused())
-	for number, l := range info.GetLanes() {
-		g.Lanes = append(g.Lanes, GroupLane{
-			Lane: number, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: l.End, Moving: causeOf(l.Moving), Trouble: l.Trouble,
-			Paused: l.Paused, PausedByVote: l.Paused && voted.Has(number), Finished: len(until) > 0 && l.Committed >= lane.At(until, number),
-		})
+	topics, until, voted := lane.TopicsOf(config), identity.BoundsOf(config).Until, lane.Set(config.GetPaused())
+	if !slices.Equal(topics.IfSeveral(), info.GetTopics()) {
+		return nil, remadeMeanwhile(name)
+	}
+	lanes, ends := len(info.GetLanes())/len(topics), len(until)/len(topics)
+	for i, l := range info.GetLanes() {
+		place, number := i/lanes, i%lanes
+		row := GroupLane{
+			Topic: c.conn.Cluster().Topic(topics[place]).GetName(), Lane: number, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: l.End, Moving: causeOf(l.Moving),
+			Trouble: l.Trouble, Paused: l.Paused, PausedByVote: l.Paused && voted.Has(number), Finished: ends > 0 && l.Committed >= lane.At(until[place*ends:][:ends], number),
+		}
 		if l.Committed < l.End { // or the age is that of an event past the group's end
-			g.Lanes[number].Lag = time.Duration(l.Lag)
+			row.Lag = time.Duration(l.Lag)
 		}
 		for _, member := range l.Pausers {
-			g.Lanes[number].PauseAskedBy = append(g.Lanes[number].PauseAskedBy, memberName(member))
+			row.PauseAskedBy = append(row.PauseAskedBy, memberName(member))
 		}
 		if b := l.Birth; b != nil {
-			g.Lanes[number].WaitsFor = &Position{int(b.Parent), b.Offset}
+			row.WaitsFor = &Position{int(b.Parent), b.Offset}
 		}
+		g.Lanes = append(g.Lanes, row)
 	}
-	g.Overtaken = g.Overtaken || len(info.GetWorkers()) == 0 && c.outlivedArchives(ctx, name, g.Lanes)
+	for place := 0; len(info.GetWorkers()) == 0 && place < len(topics); place++ {
+		g.Overtaken = g.Overtaken || c.outlivedArchives(ctx, name, topics[place], g.Lanes[place*lanes:][:lanes])
+	}
 	workers, err := c.allWorkers(ctx, name, info)
 	if err != nil {
 		return nil, err
@@ -215,7 +232,7 @@ func (c *Client) allWorkers(ctx context.Context, name string, first *wire.GroupI
 			return nil, err
 		}
 		if page = result.GetGroup().GetInfo(); page.GetIdentity().GetId() != first.GetIdentity().GetId() {
-			return nil, fmt.Errorf("%w: %w: group %q was made again while it was being described", ErrRefused, ErrConflict, name)
+			return nil, remadeMeanwhile(name)
 		}
 		workers = append(workers, page.GetWorkers()...)
 	}
@@ -223,13 +240,19 @@ func (c *Client) allWorkers(ctx context.Context, name string, first *wire.GroupI
 	return slices.CompactFunc(workers, func(a, b *wire.GroupWorkerInfo) bool { return a.Id == b.Id }), nil
 }
 
-// expectedTopic returns 0 for no name.
-func (c *Client) expectedTopic(ctx context.Context, name string) (wire.TopicID, error) {
-	if name == "" {
-		return 0, nil
+func remadeMeanwhile(name string) error {
+	return fmt.Errorf("%w: %w: group %q was made again while it was being described", ErrRefused, ErrConflict, name)
+}
+
+func (c *Client) expectedTopics(ctx context.Context, names []string) (ids lane.Topics, _ error) {
+	for _, name := range names {
+		topic, err := c.conn.Topic(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, wire.TopicID(topic.Id))
 	}
-	topic, err := c.conn.Topic(ctx, name)
-	return wire.TopicID(topic.GetId()), err
+	return ids, nil
 }
 
 // archivesPatience keeps a description from waiting long for archives that cannot be read.
@@ -237,12 +260,12 @@ const archivesPatience = 2 * time.Second
 
 // outlivedArchives reports whether an own group is known to need events that have expired from the archives.
 // The cluster cannot tell if the group began among them, since it has none of their dates.
-func (c *Client) outlivedArchives(ctx context.Context, name string, lanes []GroupLane) bool {
+func (c *Client) outlivedArchives(ctx context.Context, name string, id wire.TopicID, lanes []GroupLane) bool {
 	if identity.OwnerOf(name) != "" && c.conn.Cluster().Group(name) == nil {
 		_, _ = c.conn.Describe(ctx)
 	}
 	cluster := c.conn.Cluster()
-	topic := cluster.Topic(wire.TopicID(cluster.Group(name).GetTopic()))
+	topic := cluster.Topic(cmp.Or(id, wire.TopicID(cluster.Group(name).GetTopic())))
 	if identity.OwnerOf(name) == "" || topic.GetArchiveAge() == 0 || len(cluster.Group(name).GetStart()) == 0 {
 		return false
 	}

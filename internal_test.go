@@ -8,7 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
+	"reflect"
 	"strings"
 	"sync"
 	"testing"
@@ -216,14 +216,14 @@ func TestChangesThatOneBlockReinstatesMakeNoGroupThatNeverWas(t *testing.T) {
 	}{
 		"made again twice": {
 			[]*wire.AppliedChange{change(recovery, from(), from(1)), change(recovery, from(1), from(2)), change(deletion, from(2), nil)},
-			[]pastLife{{id: 0, deletedAt: recovery, topic: 1}, {id: recovery, deletedAt: deletion, topic: 1}},
+			[]pastLife{{id: 0, deletedAt: recovery, topics: []wire.TopicID{1}}, {id: recovery, deletedAt: deletion, topics: []wire.TopicID{1}}},
 		},
 		"made again as it was": {
 			[]*wire.AppliedChange{change(recovery, from(), nil), change(recovery, nil, from()), change(deletion, from(), nil)},
-			[]pastLife{{id: 0, deletedAt: deletion, topic: 1}},
+			[]pastLife{{id: 0, deletedAt: deletion, topics: []wire.TopicID{1}}},
 		},
 	} {
-		if got := livesIn(test.changes, "g"); !slices.Equal(got, test.want) {
+		if got := livesIn(test.changes, "g"); !reflect.DeepEqual(got, test.want) {
 			t.Errorf("%s: got %+v, want %+v", name, got, test.want)
 		}
 	}

@@ -21,6 +21,8 @@ import (
 // HistoryFilter picks entries of a group's history. Only Group must be set.
 type HistoryFilter struct {
 	Group string
+	// Topic must be set too if the group has several, since its history in each is kept with that topic's events.
+	Topic string
 	// GroupID picks one of the groups that have had the name, even a deleted one. Without it, entries
 	// are those of the present one, and a start from the time of an earlier one is ErrNotFound.
 	GroupID *uint64
@@ -45,7 +47,9 @@ type HistoryFilter struct {
 type HistoryEntry struct {
 	Group   string `json:"group"`
 	GroupID uint64 `json:"group_id"` // as in GroupInfo
-	Height  uint64 `json:"height"`
+	// Topic is set if the group has several.
+	Topic  string `json:"topic,omitempty"`
+	Height uint64 `json:"height"`
 	// Position is what to keep in order to go on from this entry.
 	Position HistoryPosition `json:"position"`
 	Time     time.Time       `json:"time"`
@@ -85,7 +89,7 @@ type LaneMove struct {
 
 // Ledger yields a group's accepted commits, oldest first, up to at least the moment
 // of the call. It takes a role of worker, reader or admin, at a member that may read
-// the group's topic. Entries are kept as long as their events. If some may have
+// all the group's topics. Entries are kept as long as their events. If some may have
 // gone with events that are voted lost, it yields all the others, and then [ErrLost].
 func (c *Client) Ledger(ctx context.Context, filter HistoryFilter) iter.Seq2[LedgerEntry, error] {
 	return history(ctx, c, filter, wire.GroupRecord_COMMIT, newLedgerEntry)
@@ -127,6 +131,9 @@ func (f HistoryFilter) entriesOf(era *identity.Era, r *wire.GroupRecord) iter.Se
 func newHistoryEntry(cluster *identity.Cluster, r foundEntry) HistoryEntry {
 	entry := HistoryEntry{
 		Group: r.Group, GroupID: r.GroupId, Height: r.Height, Time: time.Unix(0, r.Time), Lane: int(r.Lane), Epoch: r.Epoch, Worker: r.Worker, Position: r.position,
+	}
+	if len(r.Topics) > 0 {
+		entry.Topic = cluster.Topic(wire.TopicID(r.Topic)).GetName()
 	}
 	if r.Worker != 0 {
 		entry.Member = cluster.Member(wire.MemberID(r.Member)).GetName()
@@ -272,9 +279,6 @@ func (e lostRecords) Error() string {
 
 func (f HistoryFilter) query(cluster *identity.Cluster, id wire.TopicID, kind wire.GroupRecord_Kind) (*wire.RecordsQuery, error) {
 	topic := cluster.Topic(id)
-	if topic == nil {
-		return nil, fmt.Errorf("%w: group %q %w", ErrRefused, f.Group, ErrNotFound)
-	}
 	q := &wire.RecordsQuery{
 		Group: f.Group, Topic: topic.GetId(), Kind: kind, From: &wire.RecordsPlace{Height: f.firstHeight()}, Offset: f.Offset, Worker: f.Worker,
 		Since: wire.Time(f.Since),

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -29,12 +30,19 @@ func (c *Client) newSearch(ctx context.Context, filter HistoryFilter, kind wire.
 	if err != nil {
 		return search{}, err
 	}
-	q, err := filter.query(c.conn.Cluster(), g.topic, kind)
+	if slices.ContainsFunc(g.topics, func(id wire.TopicID) bool { return c.conn.Cluster().Topic(id) == nil }) {
+		return search{}, fmt.Errorf("%w: group %q %w", ErrRefused, filter.Group, ErrNotFound)
+	}
+	place, err := placeOf(c.conn.Cluster().Config, filter.Group, g.topics, filter.Topic)
+	if err != nil {
+		return search{}, invalid(err)
+	}
+	q, err := filter.query(c.conn.Cluster(), g.topics[place], kind)
 	if err != nil {
 		return search{}, err
 	}
 	var kept *wire.TopicInfo
-	if g.deleted || !filter.Since.IsZero() || filter.Offset != nil {
+	if g.deleted || place > 0 || !filter.Since.IsZero() || filter.Offset != nil {
 		described, err := c.describeTopicSince(ctx, q.Topic, filter.Since)
 		if err != nil {
 			return search{}, err
@@ -61,7 +69,7 @@ func (c *Client) newSearch(ctx context.Context, filter HistoryFilter, kind wire.
 	reachesFloor := max(from, id+1) <= floor && q.From.Height == floor+1
 	if allGone := g.deleted && g.described.Height <= floor; reachesFloor && filter.wantsRemoved(kept, allGone) {
 		s.gap = fmt.Errorf("the history of group %q up to height %d is %w", filter.Group, floor, ErrTrimmed)
-		if c.conn.Cluster().Archived(g.topic) {
+		if c.conn.Cluster().Archived(g.topics[place]) {
 			s.archived = proto.CloneOf(s.query)
 			s.archived.GetRecords().From.Height = max(from, firstHeight(id, follows))
 		}
@@ -87,7 +95,7 @@ func (f HistoryFilter) wantsRemoved(kept *wire.TopicInfo, allGone bool) bool {
 
 // foundGroup is one of the groups that have had a name.
 type foundGroup struct {
-	topic wire.TopicID
+	topics lane.Topics
 	// described has its identity, and the height of its deletion or else the present one.
 	described *wire.Result
 	deleted   bool
@@ -113,7 +121,7 @@ func (c *Client) findGroup(ctx context.Context, filter HistoryFilter) (foundGrou
 		same = cluster.OwnGroup(filter.Group).GetId() == now.GetGroup().GetInfo().GetIdentity().GetId()
 	}
 	if same {
-		return foundGroup{topic: wire.TopicID(cluster.Group(filter.Group).GetTopic()), described: now}, nil
+		return foundGroup{topics: lane.TopicsOf(cluster.Group(filter.Group)), described: now}, nil
 	}
 	return c.findGroup(ctx, filter)
 }
@@ -126,7 +134,7 @@ func (c *Client) findDeletedGroup(ctx context.Context, name string, id uint64, u
 	}
 	for _, l := range lives {
 		if id == l.id || l.id == 0 && id == l.follows {
-			return foundGroup{topic: l.topic, described: l.described(id), deleted: true}, nil
+			return foundGroup{topics: l.topics, described: l.described(id), deleted: true}, nil
 		}
 	}
 	if undescribed != nil {

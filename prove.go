@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -129,7 +130,8 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 	for _, group := range c.conn.Cluster().Groups() {
 		// No member may add alone to what others' proofs say, or cost.
 		foreign := identity.OwnerOf(group.Name) != "" && group.Members[0] != uint32(c.conn.Core.Credential.Member)
-		if group.Topic != topic.Id || foreign || !c.mayReadHistory(group.Name) {
+		topics := lane.TopicsOf(group)
+		if !topics.Has(wire.TopicID(topic.Id)) || foreign || !c.mayReadHistory(group.Name, topics) {
 			continue
 		}
 		described, err := c.describeGroup(ctx, group.Name)
@@ -139,7 +141,9 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 			return nil, err
 		}
 		// The search for a commit that there cannot be would go through all of an archive.
-		if lanes := described.GetGroup().GetInfo().GetLanes(); o.Archived() && laneNumber < len(lanes) && (offset < lane.At(group.Start, laneNumber) || offset >= lanes[laneNumber].Committed) {
+		rows, start := described.GetGroup().GetInfo().GetLanes(), identity.PartOf(group, wire.TopicID(topic.Id)).Start
+		lanes := rows[slices.Index(topics, wire.TopicID(topic.Id))*len(rows)/len(topics):][:len(rows)/len(topics)]
+		if o.Archived() && laneNumber < len(lanes) && (offset < lane.At(start, laneNumber) || offset >= lanes[laneNumber].Committed) {
 			continue
 		}
 		if err := c.proveRecords(ctx, p, group.Name, described); err != nil {
@@ -155,8 +159,13 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 	return dispute.EncodeEvent(p), nil
 }
 
-func (c *Client) mayReadHistory(group string) bool {
-	return c.conn.Core.Credential.Current().Peer.HistoryDenial(group) == nil
+// mayReadHistory is for a client that may read one of the group's topics.
+func (c *Client) mayReadHistory(group string, topics lane.Topics) bool {
+	cluster, peer := c.conn.Cluster(), c.conn.Core.Credential.Current().Peer
+	closed := func(topic wire.TopicID) bool {
+		return !cluster.MayRead(peer.Member, topic) || cluster.TopicDenial(peer, topic) != nil
+	}
+	return peer.HistoryDenial(group) == nil && (!topics.Several() || !slices.ContainsFunc(topics, closed))
 }
 
 func (c *Client) proveDeletedGroups(ctx context.Context, p *wire.EventProof) error {
@@ -169,7 +178,7 @@ func (c *Client) proveDeletedGroups(ctx context.Context, p *wire.EventProof) err
 	}
 	for _, name := range formerNames(changes) {
 		for _, l := range livesIn(changes, name) {
-			if uint32(l.topic) == p.Event.Query.GetEvent().Topic && l.deletedAt >= p.Event.Answer.Event.Height && c.mayReadHistory(name) {
+			if l.topics.Has(wire.TopicID(p.Event.Query.GetEvent().Topic)) && l.deletedAt >= p.Event.Answer.Event.Height && c.mayReadHistory(name, l.topics) {
 				records, requests := p.Records, p.Requests
 				err := c.proveRecords(ctx, p, name, l.described(l.id))
 				// A group from the first rules is not for every reader.

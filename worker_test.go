@@ -113,8 +113,8 @@ func TestEndingRunsContextLetsTheCallInHandFinishAndCommit(t *testing.T) {
 		if leave(); result() != nil {
 			t.Fatal(result())
 		}
-		wantLoss := tallylog.Loss{Fence: tallylog.Fence{Epoch: 1, Offset: 1}, Cause: tallylog.CauseLeave}
-		if !slices.Equal(commits, []tallylog.Commit{{Worker: 1, Epoch: 1, To: 1}}) || !slices.Equal(losses, []tallylog.Loss{wantLoss}) {
+		wantLoss := tallylog.Loss{Fence: tallylog.Fence{Topic: tallytest.Topic, Epoch: 1, Offset: 1}, Cause: tallylog.CauseLeave}
+		if !slices.Equal(commits, []tallylog.Commit{{Worker: 1, Topic: tallytest.Topic, Epoch: 1, To: 1}}) || !slices.Equal(losses, []tallylog.Loss{wantLoss}) {
 			t.Errorf("commits are %+v, and losses %+v", commits, losses)
 		}
 		info, err := client.DescribeGroup(t.Context(), tallytest.Group)

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
@@ -261,7 +262,7 @@ func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error
 	})
 	h.Attested, h.Chain, h.Groups = attested, k.chain.Links(), nil
 	for _, g := range t.Cluster.Groups() {
-		if g.Topic == attested.Attested.Answer.Topic.GetId() {
+		if lane.TopicsOf(g).Has(wire.TopicID(attested.Attested.Answer.Topic.GetId())) {
 			h.Groups = append(h.Groups, g.Name)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
@@ -136,7 +137,7 @@ func (k *keeper) renewUnlisted(ctx context.Context, c *identity.Cluster) error {
 
 // expireUnlessReplayed asks only about a topic with groups, since no unlisted member may describe a deleted one.
 func (k *keeper) expireUnlessReplayed(ctx context.Context, age int64) error {
-	if !slices.ContainsFunc(k.draft.Cluster.Groups(), func(g *wire.Group) bool { return g.Topic == k.draft.Config.Id }) {
+	if !slices.ContainsFunc(k.draft.Cluster.Groups(), func(g *wire.Group) bool { return lane.TopicsOf(g).Has(wire.TopicID(k.draft.Config.Id)) }) {
 		return k.expire(ctx, age, nil)
 	}
 	_, info, _, err := k.Source.Describe(ctx, k.name)

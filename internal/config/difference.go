@@ -121,7 +121,11 @@ func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 			all["group "+g.Name]["until"] = fmt.Sprint(bounds.Until)
 		}
 		for _, r := range bounds.Rejections {
-			all["group "+g.Name][fmt.Sprintf("rejects lane %d, offset %d", r.Lane, r.Offset)] += r.Reason
+			what := fmt.Sprintf("rejects lane %d, offset %d", lane.NumberOf(r.Lane), r.Offset)
+			if topics := lane.TopicsOf(g); topics.Several() {
+				what += " of " + TopicNames(whole, topics)[lane.PlaceOf(r.Lane)]
+			}
+			all["group "+g.Name][what] += r.Reason
 		}
 	}
 	return all

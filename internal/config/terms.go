@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -93,7 +94,8 @@ type Topic struct {
 // Group lists the members that may work in it. Zero means the default.
 type Group struct {
 	Name    string   `toml:"name" json:"name"`
-	Topic   string   `toml:"topic" json:"topic"`
+	Topic   string   `toml:"topic,omitempty" json:"topic"`
+	Topics  []string `toml:"topics,omitempty" json:"topics,omitempty"` // in its place, if there are several
 	Members []string `toml:"members" json:"members"`
 	// Copies is "full" or "digest". Digest cut p99 by a quarter in one run, but weakens what a commit shows,
 	// so it is off. It suits workers whose links are the limit. See journal/decisions/measurement.md.
@@ -182,8 +184,12 @@ func TopicOf(c *wire.Cluster, t *wire.Topic) Topic {
 
 // GroupOf undoes Group.Wire.
 func GroupOf(c *wire.Cluster, g *wire.Group) Group {
+	topic, topics := "", TopicNames(c, lane.TopicsOf(g))
+	if len(topics) == 1 {
+		topic, topics = topics[0], nil
+	}
 	return Group{
-		g.Name, c.Topics[g.Topic-1].Name, MemberNames(c, g.Members), copiesNames[g.Copies],
+		g.Name, topic, topics, MemberNames(c, g.Members), copiesNames[g.Copies],
 		duration(g.SessionTimeout), duration(g.HandoffDeadline), duration(g.StallAge), g.AllowSkips, g.MayStall,
 	}
 }
@@ -218,10 +224,18 @@ func (t Topic) Wire(c *wire.Cluster, id uint32) (*wire.Topic, error) {
 
 // Wire resolves the group's names in c.
 func (g Group) Wire(c *wire.Cluster, start []uint64) (*wire.Group, error) {
-	topic := slices.IndexFunc(c.Topics, func(t *wire.Topic) bool { return t.Name == g.Topic && !t.Deleted })
-	if topic < 0 {
-		return nil, fmt.Errorf("group %q: there is no topic %q", g.Name, g.Topic)
+	if g.Topic != "" && len(g.Topics) > 0 {
+		return nil, fmt.Errorf("group %q: give either topic or topics", g.Name)
 	}
+	var topics lane.Topics
+	for _, name := range OneOrSeveral(g.Topic, g.Topics) {
+		i := slices.IndexFunc(c.Topics, func(t *wire.Topic) bool { return t.Name == name && !t.Deleted })
+		if i < 0 {
+			return nil, fmt.Errorf("group %q: there is no topic %q", g.Name, name)
+		}
+		topics = append(topics, wire.TopicID(c.Topics[i].Id))
+	}
+	topic, more := topics.Wire()
 	copies := slices.Index(copiesNames, cmp.Or(g.Copies, copiesNames[0]))
 	if copies < 0 {
 		return nil, fmt.Errorf("group %q: copies must be %s, not %q", g.Name, strings.Join(copiesNames, " or "), g.Copies)
@@ -231,7 +245,7 @@ func (g Group) Wire(c *wire.Cluster, start []uint64) (*wire.Group, error) {
 		return nil, fmt.Errorf("group %q: %w", g.Name, err)
 	}
 	return &wire.Group{
-		Name: g.Name, Topic: c.Topics[topic].Id, Members: members, Copies: wire.Copies(copies), Start: start,
+		Name: g.Name, Topic: topic, MoreTopics: more, Members: members, Copies: wire.Copies(copies), Start: start,
 		SessionTimeout:  g.SessionTimeout.Nanoseconds(),
 		HandoffDeadline: g.HandoffDeadline.Nanoseconds(),
 		StallAge:        g.StallAge.Nanoseconds(),
@@ -265,6 +279,23 @@ func MemberNames(c *wire.Cluster, ids []uint32) []string {
 		names[i] = c.Members[id].Name
 	}
 	return names
+}
+
+// TopicNames spells out a valid list of topics.
+func TopicNames(c *wire.Cluster, ids lane.Topics) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = c.Topics[id-1].Name
+	}
+	return names
+}
+
+// OneOrSeveral returns a list of topics, or else one topic.
+func OneOrSeveral(topic string, topics []string) []string {
+	if len(topics) > 0 {
+		return topics
+	}
+	return []string{topic}
 }
 
 // BrokerNames spells out a list of seats.

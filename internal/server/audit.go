@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -116,14 +117,17 @@ func (a auditor) reads(ch transport.Channel, did doer) func(transport.Frame) (fu
 		lowest := map[uint32]uint64{} // by lane; a subscription comes again with each grant of credit
 		return transport.Decoding(func(m *wire.FeedUp, _ []byte) (func(), error) {
 			hello = cmp.Or(hello, m.Hello)
-			from := map[uint32]uint64{}
-			for _, s := range m.Subscriptions {
-				if before, known := lowest[s.Lane]; s.Id != 0 && s.Lane < identity.MaxLanes && (!known || s.From < before) {
-					lowest[s.Lane], from[s.Lane] = s.From, s.From
+			for place, topic := range lane.TopicsOf(hello) {
+				from := map[uint32]uint64{}
+				for _, s := range m.Subscriptions {
+					number := lane.NumberOf(s.Lane)
+					if before, known := lowest[s.Lane]; s.Id != 0 && lane.PlaceOf(s.Lane) == place && number < identity.MaxLanes && (!known || s.From < before) {
+						lowest[s.Lane], from[number] = s.From, s.From
+					}
 				}
-			}
-			if len(from) > 0 {
-				did("read", a.knownTopic(hello.GetTopic()), "topic", a.topic(hello.GetTopic()), "group", clipped(hello.GetGroup()), "from", from)
+				if len(from) > 0 {
+					did("read", a.knownTopic(uint32(topic)), "topic", a.topic(uint32(topic)), "group", clipped(hello.GetGroup()), "from", from)
+				}
 			}
 			return nil, nil
 		})

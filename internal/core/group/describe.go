@@ -40,7 +40,7 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 	if g.unsettled && !env.firstRules() {
 		g.settle(env)
 	}
-	info := &wire.GroupInfo{Version: g.Version, Identity: g.Identity, Overtaken: g.overtaken(env) != nil}
+	info := &wire.GroupInfo{Version: g.Version, Identity: g.Identity, Overtaken: g.overtaken(env) != nil, Topics: g.topics.IfSeveral()}
 	for s := range strands(g) {
 		l := s.whole
 		row := &wire.GroupLaneInfo{

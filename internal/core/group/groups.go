@@ -219,11 +219,7 @@ func (g *group) record(env Env, topic wire.TopicID, r *wire.GroupRecord) *wire.G
 	if !env.firstRules() {
 		r.GroupId, r.Topic = g.Identity.GetId(), uint32(topic)
 	}
-	if g.topics.Several() {
-		for _, id := range g.topics {
-			r.Topics = append(r.Topics, uint32(id))
-		}
-	}
+	r.Topics = g.topics.IfSeveral()
 	g.all.records = append(g.all.records, r)
 	return r
 }

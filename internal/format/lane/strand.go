@@ -56,6 +56,14 @@ func (t Topics) Wire() (topic uint32, more []byte) {
 // Several reports whether there is more than one.
 func (t Topics) Several() bool { return len(t) > 1 }
 
+// IfSeveral returns them as records and descriptions list them, which is not at all for one.
+func (t Topics) IfSeveral() (ids []uint32) {
+	for i := 0; t.Several() && i < len(t); i++ {
+		ids = append(ids, uint32(t[i]))
+	}
+	return ids
+}
+
 // Has reports whether a topic is among them.
 func (t Topics) Has(topic wire.TopicID) bool { return slices.Contains(t, topic) }
 
@@ -78,6 +86,18 @@ func (t Topics) StrandOf(id ID) uint32 { return Strand(slices.Index(t, id.Topic)
 // StrandOfRecord returns what a worker's commit calls the lane of a record.
 func StrandOfRecord(r *wire.GroupRecord) uint32 {
 	return Strand(max(slices.Index(r.Topics, r.Topic), 0), r.Lane)
+}
+
+// Joined lists the offsets of each topic's lanes as a group's start or end has them. A list from before a split gains zeros.
+func Joined(byTopic [][]uint64) (offsets []uint64) {
+	lanes := 0
+	for _, own := range byTopic {
+		lanes = max(lanes, len(own))
+	}
+	for _, own := range byTopic {
+		offsets = append(append(offsets, own...), make([]uint64, lanes-len(own))...)
+	}
+	return offsets
 }
 
 // SplitApart returns the place of a topic that was split after a group's start in it, and not in one vote with all the others, or -1.

@@ -251,16 +251,16 @@ func (e *Event) verifyRequests(c *identity.Cluster, requests [][]byte, pages []*
 		settles := func(r *wire.GroupRecord) bool {
 			return named(r) && (r.Kind == wire.GroupRecord_REJECTION || listed(pages, r))
 		}
-		if e.rejectedIn(request) && !slices.ContainsFunc(e.Records, settles) {
+		if e.rejectedIn(request, lane.StrandOfRecord(e.Records[slices.IndexFunc(e.Records, named)])) && !slices.ContainsFunc(e.Records, settles) {
 			return errors.New("the worker rejected the event, and that record is left out")
 		}
 	}
 	return nil
 }
 
-func (e *Event) rejectedIn(request *identity.Request) bool {
+func (e *Event) rejectedIn(request *identity.Request, strand uint32) bool {
 	return slices.ContainsFunc(request.Body.GetGroup().GetCommit().GetLanes(), func(l *wire.LaneCommit) bool {
-		return l.Lane == e.Lane.Number && slices.ContainsFunc(l.Rejections, func(x *wire.Rejection) bool { return x.Covers(e.Offset) })
+		return l.Lane == strand && slices.ContainsFunc(l.Rejections, func(x *wire.Rejection) bool { return x.Covers(e.Offset) })
 	})
 }
 
@@ -275,7 +275,7 @@ func OpenRequest(c *identity.Cluster, encoded []byte) (*identity.Request, error)
 
 func says(request *identity.Request, r *wire.GroupRecord) bool {
 	commit := request.Body.GetGroup().GetCommit()
-	i := slices.IndexFunc(commit.GetLanes(), func(l *wire.LaneCommit) bool { return l.Lane == r.Lane && l.Epoch == r.Epoch })
+	i := slices.IndexFunc(commit.GetLanes(), func(l *wire.LaneCommit) bool { return l.Lane == lane.StrandOfRecord(r) && l.Epoch == r.Epoch })
 	if i < 0 || commit.Worker != r.Worker || uint32(request.Peer.Member) != r.Member {
 		return false
 	}

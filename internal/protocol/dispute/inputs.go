@@ -21,12 +21,15 @@ func (e *Event) Inputs() (inputs []*wire.GroupRecord) {
 	commit := request.GetGroup().GetCommit()
 	emission, indexes := commit.OpenEmission(), indexesIn(e.Facts, e.Event)
 	var end uint64
-	for i := range min(len(commit.GetLanes()), len(emission.GetFrom()), len(emission.GetResults())) {
-		end += uint64(emission.Results[i])
-		if within, _ := slices.BinarySearch(indexes, end); within > 0 {
-			l := commit.Lanes[i]
-			inputs = append(inputs, &wire.GroupRecord{Group: emission.Group, Topic: emission.Topic, Worker: commit.Worker, Lane: l.Lane, From: emission.From[i], To: l.Offset})
-			indexes = indexes[within:]
+	var listed []uint64
+	for _, run := range emission.ResultRuns() {
+		end += run.Results
+		within, _ := slices.BinarySearch(indexes, end)
+		if indexes = indexes[within:]; within > 0 && run.Lane < uint64(min(len(commit.GetLanes()), len(emission.From))) && !slices.Contains(listed, run.Lane) {
+			l := commit.Lanes[run.Lane]
+			id := lane.TopicsOf(emission).Lane(l.Lane)
+			listed = append(listed, run.Lane)
+			inputs = append(inputs, &wire.GroupRecord{Group: emission.Group, Topic: uint32(id.Topic), Worker: commit.Worker, Lane: id.Number, From: emission.From[run.Lane], To: l.Offset})
 		}
 	}
 	return inputs

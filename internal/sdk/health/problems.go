@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -92,8 +93,11 @@ func (s *Report) clusterProblems(cluster *identity.Cluster) []Problem {
 		add(ProblemRetention, "retention is paused, since %s", PausedRetention)
 	}
 	for _, group := range s.HeldBy {
-		topic := cluster.Topic(wire.TopicID(cluster.Group(group).GetTopic()))
-		add(ProblemRetention, "group %s keeps expired events of topic %s on the disks: run its workers, or delete it", group, topic.GetName())
+		var topics []string
+		for _, id := range lane.TopicsOf(cluster.Group(group)) {
+			topics = append(topics, cluster.Topic(id).GetName())
+		}
+		add(ProblemRetention, "group %s keeps expired events of topic %s on the disks: run its workers, or delete it", group, strings.Join(topics, " or "))
 	}
 	for _, t := range cluster.Config.GetTopics() {
 		if whose := s.heldSends(cluster, t.Id); whose != "" {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -44,7 +45,9 @@ func (s *Dir) extractsToCome() int64 {
 	}
 	toCome := map[wire.TopicID]bool{}
 	for _, g := range cluster.Groups() {
-		toCome[wire.TopicID(g.GetTopic())] = true
+		for _, topic := range lane.TopicsOf(g) {
+			toCome[topic] = true
+		}
 	}
 	if height > s.History.Floor() {
 		last, err := s.Summary(0, height)

@@ -35,7 +35,7 @@ func (f consumeFlags) output(ctx context.Context) *sink {
 func (a *app) consume() *cobra.Command {
 	var flags consumeFlags
 	cmd := &cobra.Command{
-		Use:   "consume TOPIC",
+		Use:   "consume TOPIC[,TOPIC...]",
 		Short: "Print verified events, as a reader or as a worker of a group",
 		Long: `Print verified events as they come, one a line. Each lane's events are in order.
 
@@ -44,7 +44,8 @@ takes a share of the group's lanes, commits what its reader has taken, and hands
 lanes over when interrupted. With --exec too, it gives each batch of lines to a run of
 a shell command, and commits the batch only if that exits with 0. With --emit too,
 each line that the command prints becomes an event of that topic, if and only if the
-batch is committed.
+batch is committed. In a group of several topics, name them all: each lane's events
+then come in the order of their blocks.
 
 A signal gives exit code 0, or 1 if --until-end, --count or a batch is left undone. In a group,
 a line that is longer than the pipe holds needs Linux, and a pipe of the same user.`,
@@ -54,6 +55,7 @@ a line that is longer than the pipe holds needs Linux, and a pipe of the same us
   tallylog consume payments --key acct-1 --until-end --json
   tallylog consume payments --archive s3://bank-0/log --cluster cluster.toml --key acct-1 --since 2027-01-01 --to-head
   tallylog consume payments --group settlement
+  tallylog consume orders,cancellations --group matching --json
   tallylog consume payments --group settlement --exec ./settle.sh
   tallylog consume payments --group netting --exec ./net --emit netted --key-sep :`,
 		Args:              arguments(1),

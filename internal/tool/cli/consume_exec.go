@@ -16,7 +16,7 @@ import (
 
 // executeBatch runs the command once, with the fence of the first event that has a line.
 func (r *consumption) executeBatch(owning context.Context, b tallylog.Batch) error {
-	lines, err := r.format(b.Events, &b.Epoch)
+	lines, err := r.format(b.Events, &b.Fence)
 	if err != nil || len(lines) == 0 {
 		return err
 	}
@@ -49,7 +49,7 @@ func (r *consumption) execute(owning context.Context, at tallylog.Fence, lines [
 	}
 	cmd := exec.CommandContext(owning, "/bin/sh", "-c", r.command)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, output, os.Stderr
-	cmd.Env = append(os.Environ(), fmt.Sprint("TALLYLOG_LANE=", at.Lane), fmt.Sprint("TALLYLOG_EPOCH=", at.Epoch), fmt.Sprint("TALLYLOG_OFFSET=", at.Offset))
+	cmd.Env = append(os.Environ(), "TALLYLOG_TOPIC="+at.Topic, fmt.Sprint("TALLYLOG_LANE=", at.Lane), fmt.Sprint("TALLYLOG_EPOCH=", at.Epoch), fmt.Sprint("TALLYLOG_OFFSET=", at.Offset))
 	// In a process group of its own, it can be ended with its children, and Ctrl-C lets it finish.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }

@@ -40,6 +40,9 @@ type consumption struct {
 	oldest []uint64
 	// handoffDeadline is the group's, if there is one.
 	handoffDeadline time.Duration
+	// topics are those that a worker names, and ends has where each one's lanes end, if the run is to.
+	topics []string
+	ends   map[string][]uint64
 	// groupID is that of the group at the start, if the run is to end.
 	groupID uint64
 	// executing is held while the command runs.
@@ -50,11 +53,13 @@ type consumption struct {
 
 func (r *consumption) run(ctx context.Context, topic string) error {
 	r.untilEnd = r.untilEnd || !r.until.IsZero()
+	if r.group != "" {
+		return r.work(ctx, strings.Split(topic, ","))
+	} else if strings.Contains(topic, ",") {
+		return badInputf("only a group reads several topics: give --group")
+	}
 	if err := r.openUntil(ctx, topic); err != nil {
 		return r.ended(ctx, err)
-	}
-	if r.group != "" {
-		return r.work(ctx, topic)
 	}
 	if r.offset.fromEnd {
 		asking, cancel := context.WithTimeout(ctx, r.app.timeout)
@@ -117,7 +122,7 @@ func (r *consumption) open(ctx context.Context, name string) error {
 	}
 	// This comes first, so that all that follows is of this group if it is still there at the end.
 	var undescribed error
-	if r.group != "" && r.untilEnd {
+	if r.group != "" && r.untilEnd && name == r.topics[0] {
 		var group *tallylog.GroupInfo
 		if group, undescribed = r.client.DescribeGroup(ctx, r.group); undescribed == nil {
 			r.groupID = group.ID
@@ -132,8 +137,8 @@ func (r *consumption) open(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		if group.Topic != name {
-			return badInputf("group %s works on topic %s, not %s", group.Name, group.Topic, name)
+		if !slices.Equal(slices.Sorted(slices.Values(group.AllTopics())), slices.Sorted(slices.Values(r.topics))) {
+			return badInputf("group %s works on topic %s, not %s", group.Name, strings.Join(group.AllTopics(), ","), strings.Join(r.topics, ","))
 		}
 		r.handoffDeadline = group.HandoffDeadline.Duration
 	}
@@ -247,9 +252,9 @@ func (r *consumption) ended(ctx context.Context, err error) error {
 	return nil
 }
 
-func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, error) {
+func (r *consumption) format(records []tallylog.Record, fence *tallylog.Fence) ([]byte, error) {
 	if r.app.json {
-		return topicLines(records, epoch)
+		return topicLines(records, fence)
 	}
 	var text bytes.Buffer
 	for i := range records {

@@ -65,7 +65,7 @@ func (a *app) groupWait() *cobra.Command {
 		Args:    arguments(1), ValidArgsFunction: groups.complete(a),
 	}
 	cmd.RunE = a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
-		cut, err := a.cutFor(ctx, c, args[0], until.Time)
+		cuts, err := a.cutsFor(ctx, c, args[0], until.Time)
 		if err != nil {
 			return unwritten(err)
 		}
@@ -74,40 +74,59 @@ func (a *app) groupWait() *cobra.Command {
 			ctx, cancel = context.WithTimeout(ctx, a.timeout)
 			defer cancel()
 		}
-		if err := c.AwaitCommitted(ctx, args[0], cut); err != nil && ctx.Err() != nil {
-			return fmt.Errorf("group %s has not reached the cut: tallylog group describe shows its lag", args[0])
-		} else if err != nil {
-			return unwritten(err)
+		for _, cut := range cuts {
+			if err := c.AwaitCommitted(ctx, args[0], cut); err != nil && ctx.Err() != nil {
+				return fmt.Errorf("group %s has not reached the cut: tallylog group describe shows its lag", args[0])
+			} else if err != nil {
+				return unwritten(err)
+			}
 		}
-		return a.print(cut, func(t *table) {
-			t.row(fmt.Sprintf("Group %s has committed every event %s.", args[0], cmp.Or(when(cut.At.IsZero(), "up to its end"), "from before "+cut.At.Format(time.RFC3339))))
+		var view any = cuts[0]
+		if len(cuts) > 1 {
+			view = map[string]any{"cuts": cuts}
+		}
+		return a.print(view, func(t *table) {
+			t.row(fmt.Sprintf("Group %s has committed every event %s.", args[0], cmp.Or(when(cuts[0].At.IsZero(), "up to its end"), "from before "+cuts[0].At.Format(time.RFC3339))))
 		})
 	})
 	cmd.Flags().Var(&until, "until", "the "+timeUsage)
 	return cmd
 }
 
-// cutFor returns a cut of a group's topic. With no time it is the lanes' ends, which no clock can get wrong.
+// cutsFor returns a cut of each of a group's topics. With no time it is the lanes' ends, which no clock can get wrong.
 // If the group ends before those, it is the group's end, and has no time.
-func (a *app) cutFor(ctx context.Context, c *tallylog.Client, name string, at time.Time) (tallylog.Cut, error) {
+func (a *app) cutsFor(ctx context.Context, c *tallylog.Client, name string, at time.Time) ([]tallylog.Cut, error) {
 	asking, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	_, group, err := groups.fetch(asking, c, name)
 	if err != nil {
-		return tallylog.Cut{}, err
-	} else if !at.IsZero() {
-		return a.awaitCut(ctx, c, group.Topic, at)
+		return nil, err
 	}
-	cut := tallylog.Cut{Topic: group.Topic, At: time.Now()}
-	lanes, err := c.DescribeTopic(asking, group.Topic)
+	now, cuts := time.Now(), make([]tallylog.Cut, len(group.AllTopics()))
+	for i, topic := range group.AllTopics() {
+		if at.IsZero() {
+			cuts[i], err = groupEnds(asking, c, name, tallylog.Cut{Topic: topic, At: now})
+		} else {
+			cuts[i], err = a.awaitCut(ctx, c, topic, at)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return cuts, nil
+}
+
+// groupEnds fills in a cut with where its topic's lanes end for a group.
+func groupEnds(ctx context.Context, c *tallylog.Client, group string, cut tallylog.Cut) (tallylog.Cut, error) {
+	lanes, err := c.DescribeTopic(ctx, cut.Topic)
 	if err != nil {
 		return cut, err
 	}
-	info, err := c.DescribeGroup(asking, name)
+	info, err := c.DescribeGroup(ctx, group)
 	if err != nil {
 		return cut, err
 	}
-	for _, l := range info.Lanes {
+	for _, l := range info.In(cut.Topic).Lanes {
 		if cut.Ends = append(cut.Ends, l.End); l.Lane < len(lanes) && l.End < lanes[l.Lane].End {
 			cut.At = time.Time{}
 		}

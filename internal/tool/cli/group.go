@@ -35,9 +35,9 @@ func (a *app) groupList() *cobra.Command {
 				t.row("GROUP", "TOPIC", "WORKERS", "LAG", "OLDEST", "COPIES", "MEMBERS")
 				for _, g := range summaries {
 					if g.Workers == nil {
-						t.row(g.Name, g.Topic, "-", "-", "-", g.Copies, g.Members)
+						t.row(g.Name, g.AllTopics(), "-", "-", "-", g.Copies, g.Members)
 					} else {
-						t.row(g.Name, g.Topic, *g.Workers, g.Lag, g.LagSeconds, g.Copies, g.Members, stateRemark(g.State))
+						t.row(g.Name, g.AllTopics(), *g.Workers, g.Lag, g.LagSeconds, g.Copies, g.Members, stateRemark(g.State))
 					}
 				}
 			})

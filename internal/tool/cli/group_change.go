@@ -42,14 +42,16 @@ func (a *app) groupCreate() *cobra.Command {
 	var start groupStart
 	var until timeFlag
 	cmd := &cobra.Command{
-		Use:   "create GROUP --topic TOPIC (--members MEMBERS | --own)",
+		Use:   "create GROUP --topic TOPIC... (--members MEMBERS | --own)",
 		Short: "Propose a new group, from the oldest kept events or any later place",
 		Example: `  tallylog group create audit --topic payments --members bank-0
   tallylog group create replay --topic payments --members '*' --since 2h
+  tallylog group create netting --topic orders --topic cancellations --members '*'
   tallylog group create bank-0/fraud --topic payments --own`,
 		Args: arguments(1),
 	}
-	requiredFlag(cmd, &group.Topic, "topic", "the `TOPIC` that it works on")
+	cmd.Flags().StringSliceVar(&group.Topics, "topic", nil, "the `TOPIC` that it works on; with several, a block's events come in this order")
+	require(cmd, "topic")
 	groupFlags(cmd, &group)
 	// It saves a vote, and an idle group then stops nobody's events. It is off, since such a group can miss events.
 	// It suits one member's analytics. See journal/decisions/own-groups.md.
@@ -63,17 +65,27 @@ func (a *app) groupCreate() *cobra.Command {
 			return tallylog.Change{}, badInputf("a member's own group, for which retention does not wait, takes both --own and a name of the form MEMBER/NAME")
 		case !*own && !cmd.Flags().Changed("members"):
 			return tallylog.Change{}, badInputf("--members is required, unless the group is made with --own")
+		case len(group.Topics) > 1 && start.lanes != nil:
+			return tallylog.Change{}, badInputf("--lane-offsets is for a group of one topic: give one of several --since")
+		}
+		names := group.AllTopics()
+		starts, cuts := make([][]uint64, len(names)), make([]tallylog.Cut, len(names))
+		for i, topic := range names {
+			var err error
+			if !until.IsZero() {
+				cuts[i], err = c.Cut(ctx, topic, until.Time)
+			}
+			if err == nil {
+				starts[i], err = start.resolve(ctx, c, topic, cuts[i].Ends)
+			}
+			if err != nil {
+				return tallylog.Change{}, err
+			}
 		}
 		if until.IsZero() {
-			offsets, err := start.resolve(ctx, c, group.Topic, nil)
-			return tallylog.CreateGroup(group, offsets), err
+			return tallylog.CreateGroup(group, lane.Joined(starts)), nil
 		}
-		cut, err := c.Cut(ctx, group.Topic, until.Time)
-		if err != nil {
-			return tallylog.Change{}, err
-		}
-		offsets, err := start.resolve(ctx, c, group.Topic, cut.Ends)
-		return tallylog.CreateGroupUntil(group, offsets, cut), err
+		return tallylog.CreateGroupUntil(group, lane.Joined(starts), cuts[0], cuts[1:]...), nil
 	})
 }
 
@@ -180,7 +192,7 @@ func (a *app) applyOwn(ctx context.Context, c *tallylog.Client, name string, cha
 
 func (a *app) groupReject() *cobra.Command {
 	var at tallylog.Position
-	var reason string
+	var topic, reason string
 	cmd := &cobra.Command{
 		Use: "reject GROUP --lane N --offset N --reason TEXT", Short: "Propose that a group pass an event which no handler can get past",
 		Example: "  tallylog group reject settlement --lane 7 --offset 12 --reason unparsable",
@@ -188,15 +200,20 @@ func (a *app) groupReject() *cobra.Command {
 	}
 	cmd.Flags().IntVar(&at.Lane, "lane", 0, "the event's lane")
 	cmd.Flags().Uint64Var(&at.Offset, "offset", 0, "the event's offset")
+	cmd.Flags().StringVar(&topic, "topic", "", "the event's `TOPIC`, which a group of several needs")
 	require(cmd, "lane", "offset")
 	requiredFlag(cmd, &reason, "reason", "`TEXT` for the ledger, which every broker can read")
 	return a.proposing(cmd, func(ctx context.Context, c *tallylog.Client, args []string) (tallylog.Change, error) {
 		info, err := c.DescribeGroup(ctx, args[0])
-		if err == nil && at.Lane >= 0 && at.Lane < len(info.Lanes) {
+		if err == nil && topic != "" {
+			info = info.In(topic)
+		}
+		// Without a topic that it needs, the change says so.
+		if err == nil && at.Lane >= 0 && at.Lane < len(info.Lanes) && info.Lanes[0].Topic == info.Lanes[len(info.Lanes)-1].Topic {
 			if l := info.Lanes[at.Lane]; at.Offset < l.Committed || at.Offset >= l.End {
 				err = badInputf("offset %d is no event that awaits a commit: lane %d is committed up to %d, and ends at %d", at.Offset, at.Lane, l.Committed, l.End)
 			}
 		}
-		return tallylog.RejectEvent(args[0], at, reason), err
+		return tallylog.RejectEventIn(args[0], topic, at, reason), err
 	})
 }

@@ -59,6 +59,7 @@ func (h history[T]) command(a *app, name, short, example string) *cobra.Command 
 	f := cmd.Flags()
 	lane, offset := f.Int("lane", 0, "only this `LANE`"), f.Uint64("offset", 0, "only the entries for this `OFFSET`")
 	id := f.Uint64("group-id", 0, "the earlier group of this name with this `ID`, in place of the present one")
+	f.StringVar(&filter.Topic, "topic", "", "the `TOPIC`, which a group of several needs")
 	f.Uint64Var(&filter.Worker, "worker", 0, "only this worker's `ID`")
 	f.StringVar(&filter.Member, "member", "", "only this `MEMBER`'s workers")
 	f.Var(&since, "since", "only from this "+timeUsage)

@@ -74,7 +74,7 @@ func awaitPauses(ctx context.Context, c *tallylog.Client, group string) (v pause
 			return false, err
 		}
 		v = pausesView{[]int{}, []int{}, []string{}, false}
-		for _, l := range info.Lanes {
+		for _, l := range info.In(info.Lanes[0].Topic).Lanes {
 			if v.AskedBy = append(v.AskedBy, l.PauseAskedBy...); l.Paused {
 				v.Paused, v.ByVote = append(v.Paused, l.Lane), v.ByVote || l.PausedByVote
 			} else if len(l.PauseAskedBy) > 0 {

@@ -29,6 +29,8 @@ type groupView struct {
 	// CatchesUpIn is nil unless the group has a backlog, and is gaining.
 	CatchesUpIn *seconds `json:"catches_up_in_seconds"`
 	Overtaken   bool     `json:"overtaken,omitempty"`
+
+	severalTopics bool
 }
 
 // lagView counts uncommitted events, and gives the age of the oldest.
@@ -51,7 +53,8 @@ func (s seconds) MarshalJSON() ([]byte, error) {
 func (s seconds) String() string { return time.Duration(s).Round(time.Millisecond).String() }
 
 type groupLaneView struct {
-	Lane int `json:"lane"`
+	Topic string `json:"topic"`
+	Lane  int    `json:"lane"`
 	// Owner is nil, or the worker's id.
 	Owner     *uint64 `json:"owner"`
 	Epoch     uint64  `json:"epoch"`
@@ -133,16 +136,17 @@ func newGroupView(info *tallylog.GroupInfo) groupView {
 	}
 	for _, l := range info.Lanes {
 		lane := groupLaneView{
-			l.Lane, nil, l.Epoch, l.Committed, l.End, lagView{l.End - l.Committed, seconds(l.Lag)},
+			l.Topic, l.Lane, nil, l.Epoch, l.Committed, l.End, lagView{l.End - l.Committed, seconds(l.Lag)},
 			l.Moving, l.Trouble, (*positionView)(l.WaitsFor), l.Paused, l.PauseAskedBy, l.PausedByVote, l.Finished,
 		}
 		if owner := workers[l.Owner]; owner != nil {
 			lane.Owner = &owner.ID
-			owner.Lanes++
-			owner.add(lane.lagView)
+			if owner.add(lane.lagView); l.Topic == info.Lanes[0].Topic {
+				owner.Lanes++
+			}
 		}
 		v.add(lane.lagView)
-		v.Lanes = append(v.Lanes, lane)
+		v.Lanes, v.severalTopics = append(v.Lanes, lane), l.Topic != info.Lanes[0].Topic
 	}
 	for _, p := range info.Penalties {
 		v.Penalties = append(v.Penalties, penaltyView{p.Member, p.Lanes, p.Strikes, seconds(p.Wait), p.Reason})
@@ -158,22 +162,31 @@ func newGroupView(info *tallylog.GroupInfo) groupView {
 // keepLate drops the lanes that are not late, and the workers that own no late one. The sums stay whole.
 func (v *groupView) keepLate(info *tallylog.GroupInfo, stallAge time.Duration) {
 	owners := map[uint64]bool{}
-	for _, l := range info.Lanes {
-		owners[l.Owner] = owners[l.Owner] || l.Late(stallAge)
+	all := v.Lanes
+	v.Lanes = all[:0]
+	for i, l := range info.Lanes {
+		if l.Late(stallAge) {
+			owners[l.Owner], v.Lanes = true, append(v.Lanes, all[i])
+		}
 	}
-	v.Lanes = slices.DeleteFunc(v.Lanes, func(l groupLaneView) bool { return !info.Lanes[l.Lane].Late(stallAge) })
 	v.Workers = slices.DeleteFunc(v.Workers, func(w workerView) bool { return !owners[w.ID] })
 }
 
 // print puts the summary last, where it stays on the screen.
 func (v groupView) print(t *table) {
-	t.row("LANE", "OWNER", "EPOCH", "COMMITTED", "END", "LAG", "OLDEST")
+	row := func(topic string, cells ...any) {
+		if v.severalTopics {
+			cells = slices.Insert(cells, 0, any(topic))
+		}
+		t.row(cells...)
+	}
+	row("TOPIC", "LANE", "OWNER", "EPOCH", "COMMITTED", "END", "LAG", "OLDEST")
 	for _, l := range v.Lanes {
 		var owner any = "-"
 		if l.Owner != nil {
 			owner = *l.Owner
 		}
-		t.row(l.Lane, owner, l.Epoch, l.Committed, l.End, l.Lag, l.LagSeconds, l.remarks())
+		row(l.Topic, l.Lane, owner, l.Epoch, l.Committed, l.End, l.Lag, l.LagSeconds, l.remarks())
 	}
 	for i, w := range v.Workers {
 		if i == 0 {

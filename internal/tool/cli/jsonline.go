@@ -14,6 +14,7 @@ import (
 
 // recordLine is what consume prints as JSON. A missing key or value is null.
 type recordLine struct {
+	Topic  string  `json:"topic,omitempty"` // in a group
 	Lane   int     `json:"lane"`
 	Offset uint64  `json:"offset"`
 	Epoch  *uint64 `json:"epoch,omitempty"`
@@ -42,8 +43,12 @@ type headerLine struct {
 	ValueBase64 []byte `json:"value_base64,omitempty"`
 }
 
-func newRecordLine(r *tallylog.Record, epoch *uint64) *recordLine {
-	line := &recordLine{Lane: r.Lane, Offset: r.Offset, Epoch: epoch, Member: r.Member, Pinned: r.Pinned, Timestamp: r.Timestamp.UTC(), Appended: r.Appended.UTC()}
+// newRecordLine takes the fence of a worker's batch, or nil.
+func newRecordLine(r *tallylog.Record, fence *tallylog.Fence) *recordLine {
+	line := &recordLine{Lane: r.Lane, Offset: r.Offset, Member: r.Member, Pinned: r.Pinned, Timestamp: r.Timestamp.UTC(), Appended: r.Appended.UTC()}
+	if fence != nil {
+		line.Topic, line.Epoch = fence.Topic, &fence.Epoch
+	}
 	if r.Err != nil {
 		line.Error, line.Lost = r.Err.Error(), errors.Is(r.Err, tallylog.ErrLost)
 		return line
@@ -60,7 +65,7 @@ func newRecordLine(r *tallylog.Record, epoch *uint64) *recordLine {
 }
 
 // topicLines encodes events on several cores, since that takes longer than fetching and checking them.
-func topicLines(records []tallylog.Record, epoch *uint64) ([]byte, error) {
+func topicLines(records []tallylog.Record, fence *tallylog.Fence) ([]byte, error) {
 	const perPart = 64
 	parts := slices.Collect(slices.Chunk(records, perPart))
 	texts := make([][]byte, len(parts))
@@ -70,7 +75,7 @@ func topicLines(records []tallylog.Record, epoch *uint64) ([]byte, error) {
 			var text bytes.Buffer
 			encoder := newEncoder(&text)
 			for j := 0; j < len(part) && err == nil; j++ {
-				err = encoder.Encode(newRecordLine(&part[j], epoch))
+				err = encoder.Encode(newRecordLine(&part[j], fence))
 			}
 			texts[i] = text.Bytes()
 			return err

@@ -167,18 +167,18 @@ func (a *app) topicUpdate() *cobra.Command {
 func (a *app) topicSplit() *cobra.Command {
 	var lanes int
 	cmd := &cobra.Command{
-		Use: "split TOPIC --lanes N", Short: "Propose more lanes for a topic",
+		Use: "split TOPIC[,TOPIC...] --lanes N", Short: "Propose more lanes for a topic",
 		Long: `Propose that a topic of L lanes have any multiple of L. This cannot be undone.
 
 Lane i goes on, and some of its keys move to lanes i+L, i+2L and so on. A group begins on
 those once it has committed lane i up to the split, so every key keeps its order.
-No client needs a restart.`,
+No client needs a restart. Topics that share a group are split together.`,
 		Example: "  tallylog topic split payments --lanes 1024",
 		Args:    arguments(1), ValidArgsFunction: topics.complete(a),
 	}
 	cmd.Flags().IntVar(&lanes, "lanes", 0, "the number of lanes that it is to have")
 	require(cmd, "lanes")
-	return a.proposing(cmd, offline(func(args []string) tallylog.Change { return tallylog.SplitTopic(args[0], lanes) }))
+	return a.proposing(cmd, offline(func(args []string) tallylog.Change { return tallylog.SplitTopics(strings.Split(args[0], ","), lanes) }))
 }
 
 func (a *app) topicDelete() *cobra.Command {

@@ -47,7 +47,9 @@ from the append on, so an old event may need a longer --timeout.`,
 		if err != nil {
 			return err
 		}
-		picked := slices.DeleteFunc(cluster.Groups, func(g tallylog.GroupConfig) bool { return g.Topic != args[0] || g.Name != cmp.Or(*only, g.Name) })
+		picked := slices.DeleteFunc(cluster.Groups, func(g tallylog.GroupConfig) bool {
+			return !slices.Contains(g.AllTopics(), args[0]) || g.Name != cmp.Or(*only, g.Name)
+		})
 		if *only != "" && len(picked) == 0 {
 			return badInputf("topic %s has no group %q", args[0], *only)
 		}
@@ -59,7 +61,7 @@ from the append on, so an old event may need a longer --timeout.`,
 		}
 		steps := []traceStep{{Time: event.Appended.UTC(), Step: "appended", Member: event.Member, Detail: fmt.Sprintf("lane %d, offset %d", at.lane, at.offset)}}
 		for _, g := range picked {
-			more, err := traceGroup(ctx, c, g, event)
+			more, err := traceGroup(ctx, c, g, args[0], event)
 			if *only == "" && (errors.Is(err, tallylog.ErrNotFound) || errors.Is(err, tallylog.ErrDenied)) {
 				more = []traceStep{{Group: g.Name, Step: "unknown", Detail: err.Error()}}
 			} else if err != nil {
@@ -103,15 +105,15 @@ func firstOf[T any](all iter.Seq2[T, error]) (*T, error) {
 }
 
 // traceGroup tells the story as of one description of the group.
-func traceGroup(ctx context.Context, c *tallylog.Client, g tallylog.GroupConfig, event *tallylog.Record) ([]traceStep, error) {
+func traceGroup(ctx context.Context, c *tallylog.Client, g tallylog.GroupConfig, topic string, event *tallylog.Record) ([]traceStep, error) {
 	info, err := c.DescribeGroup(ctx, g.Name)
 	if err != nil {
 		return nil, err
 	}
-	if event.Lane >= len(info.Lanes) || event.Offset >= info.Lanes[event.Lane].End {
+	if info = info.In(topic); event.Lane >= len(info.Lanes) || event.Offset >= info.Lanes[event.Lane].End {
 		return []traceStep{{Group: g.Name, Step: "outside", Detail: "the group ends before it"}}, nil
 	}
-	filter := tallylog.HistoryFilter{Group: g.Name, GroupID: &info.ID, Lane: &event.Lane, Since: event.Appended}
+	filter := tallylog.HistoryFilter{Group: g.Name, Topic: topic, GroupID: &info.ID, Lane: &event.Lane, Since: event.Appended}
 	last, epoch, err := traceEnd(ctx, c, info, filter, event.Offset)
 	if last.Group = g.Name; err != nil || last.Step == "outside" {
 		return []traceStep{last}, err

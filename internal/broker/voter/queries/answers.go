@@ -161,6 +161,7 @@ func (s *Server) records(h History, peer identity.Peer, height uint64, q *wire.R
 	mayGetUnnamed := cluster.Group(q.Group).GetTopic() == q.Topic || !slices.ContainsFunc(cluster.Config.Topics, func(t *wire.Topic) bool {
 		return s.deny(peer, wire.TopicID(t.Id), historyRoles) != nil
 	})
+	closed := func(id uint32) bool { return s.deny(peer, wire.TopicID(id), historyRoles) != nil }
 	p, since := page{query: q, answer: &wire.QueryAnswer{}}, h.Since(q.Since)
 	for reads := 0; above < height; reads++ {
 		if reads == pageReads {
@@ -178,6 +179,8 @@ func (s *Server) records(h History, peer identity.Peer, height uint64, q *wire.R
 			case r.Height > height || !since(r.Height, r.Time) || !matches(q, r):
 			case r.Topic == 0 && !mayGetUnnamed:
 				return refuse(wire.Refusal_DENIED, "a deleted group's records from the first rules are only for those who may read every topic"), nil
+			case slices.ContainsFunc(r.Topics, closed): // a commit tells of all its group's topics
+				return refuse(wire.Refusal_DENIED, "the history of a group of several topics is only for those who may read them all"), nil
 			case !p.add(r):
 				return p.answer, nil
 			}
