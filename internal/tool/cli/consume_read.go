@@ -254,6 +254,9 @@ func (r *consumption) ended(ctx context.Context, err error) error {
 
 func (r *consumption) format(records []tallylog.Record, fence *tallylog.Fence) ([]byte, error) {
 	if r.app.json {
+		if fence != nil && len(r.topics) == 1 {
+			fence = &tallylog.Fence{Epoch: fence.Epoch}
+		}
 		return topicLines(records, fence)
 	}
 	var text bytes.Buffer

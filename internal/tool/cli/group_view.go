@@ -53,7 +53,6 @@ func (s seconds) MarshalJSON() ([]byte, error) {
 func (s seconds) String() string { return time.Duration(s).Round(time.Millisecond).String() }
 
 type groupLaneView struct {
-	Topic string `json:"topic"`
 	Lane  int    `json:"lane"`
 	// Owner is nil, or the worker's id.
 	Owner     *uint64 `json:"owner"`
@@ -68,6 +67,7 @@ type groupLaneView struct {
 	PauseAskedBy []string       `json:"pause_asked_by,omitempty"`
 	PausedByVote bool           `json:"paused_by_vote,omitempty"`
 	Finished     bool           `json:"finished,omitempty"`
+	Topic string `json:"topic"`
 }
 
 type positionView struct {
@@ -136,8 +136,8 @@ func newGroupView(info *tallylog.GroupInfo) groupView {
 	}
 	for _, l := range info.Lanes {
 		lane := groupLaneView{
-			l.Topic, l.Lane, nil, l.Epoch, l.Committed, l.End, lagView{l.End - l.Committed, seconds(l.Lag)},
-			l.Moving, l.Trouble, (*positionView)(l.WaitsFor), l.Paused, l.PauseAskedBy, l.PausedByVote, l.Finished,
+			l.Lane, nil, l.Epoch, l.Committed, l.End, lagView{l.End - l.Committed, seconds(l.Lag)},
+			l.Moving, l.Trouble, (*positionView)(l.WaitsFor), l.Paused, l.PauseAskedBy, l.PausedByVote, l.Finished, l.Topic,
 		}
 		if owner := workers[l.Owner]; owner != nil {
 			lane.Owner = &owner.ID

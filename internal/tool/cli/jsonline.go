@@ -14,7 +14,7 @@ import (
 
 // recordLine is what consume prints as JSON. A missing key or value is null.
 type recordLine struct {
-	Topic  string  `json:"topic,omitempty"` // in a group
+	Topic  string  `json:"topic,omitempty"` // in a group of several
 	Lane   int     `json:"lane"`
 	Offset uint64  `json:"offset"`
 	Epoch  *uint64 `json:"epoch,omitempty"`

@@ -31,7 +31,7 @@ type eventLine struct {
 	Timestamp *time.Time `json:"timestamp"`
 
 	Pinned                          bool
-	Offset, Epoch, Member, Appended jsontext.Value // the cluster's to set
+	Topic, Offset, Epoch, Member, Appended jsontext.Value // the cluster's to set
 }
 
 type valueFields struct {
@@ -105,6 +105,9 @@ func parseEventLine(text []byte, e *tallylog.Event) error {
 	var line eventLine
 	if err := decodeStrictly(text, &line); err != nil {
 		return err
+	}
+	if line.Topic != nil && line.Offset == nil { // so it is no copy, and its writer may think that it chooses one
+		return errors.New(`a line cannot name a "topic": give that on the command line`)
 	}
 	if line.Timestamp != nil {
 		if err := lane.CheckTimestamp(*line.Timestamp); err != nil {
