@@ -46,7 +46,7 @@ func TestHolderHandsOverFromItsCommit(t *testing.T) {
 			}
 			until(func() bool { return h.Lanes()[0] != nil })
 			l := h.Lanes()[0]
-			if want := (tallylog.Fence{Epoch: uint64(offset + 1), Offset: uint64(offset)}); l.Fence != want {
+			if want := (tallylog.Fence{Topic: tallytest.Topic, Epoch: uint64(offset + 1), Offset: uint64(offset)}); l.Fence != want {
 				t.Fatalf("the fence is %v, want %v", l.Fence, want)
 			}
 			until(gives(l.Stream, l.Offset, value))
