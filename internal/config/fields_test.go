@@ -59,6 +59,9 @@ func eachChange(t *testing.T, m protoreflect.Message, seen func(protoreflect.Fie
 			list := m.Mutable(f).List()
 			list.Append(another(t, list.NewElement()))
 			seen(f)
+		case f.FullName() == "tallylog.Group.more_topics": // it must name a topic that exists
+			m.Set(f, protoreflect.ValueOfBytes(wire.PackIDs(2)))
+			seen(f)
 		default:
 			m.Set(f, another(t, was))
 			seen(f)
@@ -126,7 +129,7 @@ func TestARecoveryTakesEachFieldFromTheNewestKeysOrFromTheKeptBlock(t *testing.T
 		},
 		"LostRange":      {"topic", "lane", "from", "to", "before"},
 		"LostSteps":      {"topic", "height", "after", "previous"},
-		"Group":          {"name", "topic", "members", "copies", "session_timeout", "handoff_deadline", "stall_age", "start", "allow_skips", "paused", "may_stall"},
+		"Group":          {"name", "topic", "more_topics", "members", "copies", "session_timeout", "handoff_deadline", "stall_age", "start", "allow_skips", "paused", "may_stall"},
 		"GroupBounds":    {"until"},
 		"VotedRejection": {"lane", "offset", "reason"},
 		"Settings": {

@@ -36,7 +36,7 @@ func TestUntilEndIsNotReachedByAGroupThatWasMadeAgain(t *testing.T) {
 			check(err)
 
 			r := &consumption{consumeFlags: consumeFlags{group: tallytest.Group, untilEnd: true}, app: &app{clientFlags: clientFlags{timeout: time.Minute}}, client: c}
-			check(r.open(ctx, tallytest.Topic))
+			check(r.openGroup(ctx, []string{tallytest.Topic}))
 			_, err = c.Admin().Propose(ctx, "", tallylog.DeleteGroup(tallytest.Group))
 			check(err)
 			again := tallylog.GroupConfig{Name: tallytest.Group, Topic: "other", Members: all}
