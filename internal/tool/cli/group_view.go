@@ -53,7 +53,7 @@ func (s seconds) MarshalJSON() ([]byte, error) {
 func (s seconds) String() string { return time.Duration(s).Round(time.Millisecond).String() }
 
 type groupLaneView struct {
-	Lane  int    `json:"lane"`
+	Lane int `json:"lane"`
 	// Owner is nil, or the worker's id.
 	Owner     *uint64 `json:"owner"`
 	Epoch     uint64  `json:"epoch"`
@@ -67,7 +67,7 @@ type groupLaneView struct {
 	PauseAskedBy []string       `json:"pause_asked_by,omitempty"`
 	PausedByVote bool           `json:"paused_by_vote,omitempty"`
 	Finished     bool           `json:"finished,omitempty"`
-	Topic string `json:"topic"`
+	Topic        string         `json:"topic"`
 }
 
 type positionView struct {

@@ -30,7 +30,7 @@ type eventLine struct {
 	Lane      *int       `json:"lane"`
 	Timestamp *time.Time `json:"timestamp"`
 
-	Pinned                          bool
+	Pinned                                 bool
 	Topic, Offset, Epoch, Member, Appended jsontext.Value // the cluster's to set
 }
 
