@@ -36,9 +36,11 @@ Only a call of another size can tell a fixed time from slow events.
 | The burst, in made-up time | 54.6 s, and three calls cut off | 20.1 s and none, also for workers that have had no event |
 | Events in nine calls on a backlog, for the three handlers above, by a model | 9,216 | 6,398, 6,866 and 6,434, and full batches from then on |
 
+On real processes, `consume --exec` took 10,000 events in 14.2, 19.7 and 21.0 s with those three handlers, in one run each. That was 20, 20 and 21 calls, where its credit allows 17.
+
 **A wrong first try.** I let any two calls raise the limit eightfold. With times that vary by half either way, 30 slow events and 60 quick ones then passed for a fixed time, and one call in 1,000 took 7 s. Growth is now at most twice the ratio of the two sizes, and the probe went from a quarter to an eighth. The longest call is 2.3 s.
 
-**Cost.** A handler with a long fixed time takes about three more calls to reach full batches. One that turns slow between one call and the next is still cut off once, and so is a new worker whose first 32 events outlast the stall age.
+**Cost.** A handler with a long fixed time takes three or four more calls to reach full batches. One that turns slow between one call and the next is still cut off once, and so is a new worker whose first 32 events outlast the stall age.
 
 **Tests.** `TestNoCallOfDefaultWorkersIsCutOffAfterABurst` and `TestAWorkerThatKnowsItsPaceBeginsNoCallThatOutlastsTheStallAge` failed before. `TestAHandlerWithALongFixedTimeSoonGetsFullBatches` has the tester's cases. The two older tests of sizes keep their scenarios, with the new limits: events of 0.1 s settle at 6 a call and not 32, and those of seconds at one and not two.
 
