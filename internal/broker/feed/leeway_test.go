@@ -55,11 +55,11 @@ func TestADelayThatGivingWayDoesNotMendBecomesTheUsualOne(t *testing.T) {
 	var l fair.Leeway
 	l.Lift()
 	l.Note(20 * ms)
-	adjustLeeway(&l, 0, 0)
+	adjustLeeway(&l, 0, 0, 0)
 	slowed := func(surveys int) float64 {
 		for range surveys {
 			l.Note(60 * ms)
-			adjustLeeway(&l, max(l.Rate, minPaid), 0)
+			adjustLeeway(&l, max(l.Rate, minPaid), 0, 0)
 		}
 		return l.Rate
 	}
@@ -72,11 +72,20 @@ func TestTheDelayThatABacklogCausesDoesNotLetItGoFaster(t *testing.T) {
 	const earned = 24 << 20
 	var l fair.Leeway
 	l.Note(20 * ms)
-	adjustLeeway(&l, 0, 0)
+	adjustLeeway(&l, 0, 0, 0)
 	for i := range 5 * time.Second / statusPeriod {
 		l.Note(45 * ms)
-		if adjustLeeway(&l, earned/8, earned); l.Rate > leastLeeway(earned) {
+		if adjustLeeway(&l, earned/8, earned, 0); l.Rate > leastLeeway(earned, 0) {
 			t.Fatalf("after %d surveys, the rate is %.0f", i, l.Rate)
 		}
+	}
+}
+
+func TestOwnersThatCatchUpLeaveASpareSourceHalfAsMuchAsTheNewEvents(t *testing.T) {
+	const live = 4 * minPaid
+	f := newRig(t, Config{}).feed
+	f.leeway.Rate, f.pace.live.rate.Mean, f.pace.catchUp.rate.Mean = 0, live, minPaid
+	if paid := f.paidNow(); paid < live/2 {
+		t.Errorf("%.0f bytes a second are left", paid)
 	}
 }

@@ -151,13 +151,14 @@ func spreadOver(d time.Duration, number uint64) time.Duration {
 	return time.Duration((number * goldenRatio >> 32) * uint64(d) >> 32)
 }
 
-// adjustLeeway takes the rates at which old events were sent since the last survey.
-func adjustLeeway(l *fair.Leeway, paid, earned float64) {
-	l.Adjust(paid+earned, leastLeeway(earned), earned > max(paid, minPaid/4))
+// adjustLeeway takes the rates at which old events were sent since the last survey, and new ones.
+func adjustLeeway(l *fair.Leeway, paid, earned, live float64) {
+	l.Adjust(paid+earned, leastLeeway(earned, live), earned > max(paid, minPaid/4))
 }
 
 // leastLeeway is left however slow new events are. Readers advance on it, and a group makes up 5 s of load in 4.
-func leastLeeway(earned float64) float64 { return max(minPaid, earned*9/8) }
+// Workers turn to spare sources just when events are slow, and a spare is of no use until it has caught up.
+func leastLeeway(earned, live float64) float64 { return max(minPaid, earned+max(earned/8, live/2)) }
 
 var (
 	tickGauge      = &measure.Gauge{Name: "feed_tick_seconds", Help: "How far apart sources may send an event because consumers take turns."}
