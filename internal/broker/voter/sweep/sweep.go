@@ -203,7 +203,9 @@ func (s *Sweep) plan(r rank) {
 	var p *passage
 	var unreadable []hole
 	lead, turn := v.lead(), s.turn
-	s.turn++
+	if s.turn++; r == yielding {
+		lead = min(lead, s.rate/float64(len(holes))) // a second's worth, which memory can hold until it is sent
+	}
 	s.onDisk(func() { p, unreadable = open(s.cfg.History, holes, lead, turn) }, func() {
 		if s.pass(unreadable); p != nil {
 			p.rank, p.budget, s.passage = r, min(v.capacity/leadParts, v.room), p
