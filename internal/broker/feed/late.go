@@ -46,7 +46,7 @@ func (s *subscription) readSpooled() {
 		}
 		s.hole.end = p.Next
 		if s.hole.awaited = s.expectsSweep() && s.readAt.Sub(s.hole.since) < sweepPatience; s.hole.awaited {
-			s.finishRead(&lane.Run{}, nil)
+			s.finishRead(nil, nil)
 			return
 		}
 		s.queueStored()
@@ -100,7 +100,7 @@ func (c *consumer) lookAgain() {
 func sendSoon(s *subscription) { s.consumer.flushSoon() }
 
 // lateTraffic is the events that were not in the cache, by where they were found.
-type lateTraffic struct{ spooled, borrowed, stored, swept traffic }
+type lateTraffic struct{ spooled, borrowed, stored, swept, replayed traffic }
 
 func (t *traffic) add(run *lane.Run) {
 	for i := range run.Entries {
@@ -114,6 +114,7 @@ var (
 	sweptGauge       = &measure.Gauge{Name: "spool_swept_bytes_per_second", Help: "What the sweep brings into the spool."}
 	spooledGauge     = &measure.Gauge{Name: "feed_from_spool_bytes_per_second", Help: "Old events that consumers get from this server's spool."}
 	borrowedGauge    = &measure.Gauge{Name: "feed_from_siblings_bytes_per_second", Help: "Those that they get from the spools and caches of the member's other stores."}
+	replayedGauge    = &measure.Gauge{Name: "feed_from_replays_bytes_per_second", Help: "Those that are read in the order of their bundles for one consumer of many lanes."}
 	storedGauge      = &measure.Gauge{Name: "feed_from_bundles_bytes_per_second", Help: "Those that are read one by one from their bundles, which is the slowest way."}
 )
 
@@ -129,5 +130,6 @@ func (f *Feed) showLate() {
 	show(sweptGauge, &late.swept)
 	show(spooledGauge, &late.spooled)
 	show(borrowedGauge, &late.borrowed)
+	show(replayedGauge, &late.replayed)
 	show(storedGauge, &late.stored)
 }

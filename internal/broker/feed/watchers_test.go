@@ -2,6 +2,7 @@ package feed
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -61,7 +62,7 @@ func TestSubscriptionsThatAreSentNothingDoNotStopOthersEvents(t *testing.T) {
 			for i := range after {
 				after[i].places = before[i].places // others pass it in its lane's heaps
 			}
-			if w := r.feed.watchersOf(before[0].lane); len(before) != 3 || !slices.Equal(before, after) || len(w.owners) != 1 {
+			if w := r.feed.watchersOf(before[0].lane); len(before) != 3 || !reflect.DeepEqual(before, after) || len(w.owners) != 1 {
 				t.Errorf("blocks visit %d owners, and changed\n%+v to\n%+v", len(w.owners), before, after)
 			}
 			if end := owner.lastPart().GetEnd(); end != 28 {

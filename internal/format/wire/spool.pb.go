@@ -805,6 +805,145 @@ func (x *SpoolPiece) GetNext() uint64 {
 	return 0
 }
 
+// ReplayCall is a home's call for the next rows of one consumer's lanes, in the order of their bundles.
+// A ReplayAnswer comes before the next call for its slot, unless it asks for no bytes, which ends the replay.
+type ReplayCall struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Slot     uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	MaxBytes uint32                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// These begin a passage, through the chapter in which the lanes stand.
+	Lanes         *LaneList `protobuf:"bytes,3,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	From          []uint64  `protobuf:"varint,4,rep,packed,name=from,proto3" json:"from,omitempty"`
+	To            []uint64  `protobuf:"varint,5,rep,packed,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayCall) Reset() {
+	*x = ReplayCall{}
+	mi := &file_spool_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayCall) ProtoMessage() {}
+
+func (x *ReplayCall) ProtoReflect() protoreflect.Message {
+	mi := &file_spool_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayCall.ProtoReflect.Descriptor instead.
+func (*ReplayCall) Descriptor() ([]byte, []int) {
+	return file_spool_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReplayCall) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *ReplayCall) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *ReplayCall) GetLanes() *LaneList {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+func (x *ReplayCall) GetFrom() []uint64 {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *ReplayCall) GetTo() []uint64 {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+type ReplayAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	Step          *SweepStep             `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"` // with no runs once the passage has ended
+	Left          *LaneList              `protobuf:"bytes,3,opt,name=left,proto3" json:"left,omitempty"` // lanes that stand before the passage, or cannot be read
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayAnswer) Reset() {
+	*x = ReplayAnswer{}
+	mi := &file_spool_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayAnswer) ProtoMessage() {}
+
+func (x *ReplayAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_spool_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayAnswer.ProtoReflect.Descriptor instead.
+func (*ReplayAnswer) Descriptor() ([]byte, []int) {
+	return file_spool_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReplayAnswer) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *ReplayAnswer) GetStep() *SweepStep {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *ReplayAnswer) GetLeft() *LaneList {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
 var File_spool_proto protoreflect.FileDescriptor
 
 const file_spool_proto_rawDesc = "" +
@@ -870,7 +1009,18 @@ const file_spool_proto_rawDesc = "" +
 	"SpoolPiece\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\fR\x06before\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\x04R\x04nextB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"\x04next\x18\x03 \x01(\x04R\x04next\"\x8b\x01\n" +
+	"\n" +
+	"ReplayCall\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
+	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12(\n" +
+	"\x05lanes\x18\x03 \x01(\v2\x12.tallylog.LaneListR\x05lanes\x12\x12\n" +
+	"\x04from\x18\x04 \x03(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x05 \x03(\x04R\x02to\"s\n" +
+	"\fReplayAnswer\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12'\n" +
+	"\x04step\x18\x02 \x01(\v2\x13.tallylog.SweepStepR\x04step\x12&\n" +
+	"\x04left\x18\x03 \x01(\v2\x12.tallylog.LaneListR\x04leftB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_spool_proto_rawDescOnce sync.Once
@@ -884,7 +1034,7 @@ func file_spool_proto_rawDescGZIP() []byte {
 	return file_spool_proto_rawDescData
 }
 
-var file_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_spool_proto_goTypes = []any{
 	(*HistoryStamp)(nil),  // 0: tallylog.HistoryStamp
 	(*SweepOrder)(nil),    // 1: tallylog.SweepOrder
@@ -898,26 +1048,31 @@ var file_spool_proto_goTypes = []any{
 	(*SpoolCall)(nil),     // 9: tallylog.SpoolCall
 	(*SpoolAsk)(nil),      // 10: tallylog.SpoolAsk
 	(*SpoolPiece)(nil),    // 11: tallylog.SpoolPiece
-	(*LaneList)(nil),      // 12: tallylog.LaneList
-	(*EventRows)(nil),     // 13: tallylog.EventRows
+	(*ReplayCall)(nil),    // 12: tallylog.ReplayCall
+	(*ReplayAnswer)(nil),  // 13: tallylog.ReplayAnswer
+	(*LaneList)(nil),      // 14: tallylog.LaneList
+	(*EventRows)(nil),     // 15: tallylog.EventRows
 }
 var file_spool_proto_depIdxs = []int32{
 	0,  // 0: tallylog.SweepOrder.stamp:type_name -> tallylog.HistoryStamp
 	2,  // 1: tallylog.SweepOrder.survey:type_name -> tallylog.SweepSurvey
 	4,  // 2: tallylog.SweepOrder.step:type_name -> tallylog.SweepStep
 	3,  // 3: tallylog.SweepSurvey.needs:type_name -> tallylog.TopicNeeds
-	12, // 4: tallylog.SweepSurvey.late:type_name -> tallylog.LaneList
+	14, // 4: tallylog.SweepSurvey.late:type_name -> tallylog.LaneList
 	5,  // 5: tallylog.SweepStep.runs:type_name -> tallylog.SweptRun
-	13, // 6: tallylog.SweepStep.rows:type_name -> tallylog.EventRows
+	15, // 6: tallylog.SweepStep.rows:type_name -> tallylog.EventRows
 	7,  // 7: tallylog.SweepAnswer.holdings:type_name -> tallylog.SpoolHoldings
 	8,  // 8: tallylog.SpoolHoldings.lanes:type_name -> tallylog.LaneHolding
 	0,  // 9: tallylog.SpoolCall.stamp:type_name -> tallylog.HistoryStamp
 	10, // 10: tallylog.SpoolCall.asks:type_name -> tallylog.SpoolAsk
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 11: tallylog.ReplayCall.lanes:type_name -> tallylog.LaneList
+	4,  // 12: tallylog.ReplayAnswer.step:type_name -> tallylog.SweepStep
+	14, // 13: tallylog.ReplayAnswer.left:type_name -> tallylog.LaneList
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_spool_proto_init() }
@@ -932,7 +1087,7 @@ func file_spool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spool_proto_rawDesc), len(file_spool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

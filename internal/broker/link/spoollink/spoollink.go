@@ -1,6 +1,6 @@
 // Package spoollink is what passes between a member's voter and its spools, and between those. The voter
 // surveys them about once a second, and sends each the rows of late events that none has. A home asks
-// its siblings for events that they have spooled.
+// its siblings for events that they have spooled, and its voter for the rows of a replay.
 package spoollink
 
 import (

@@ -102,9 +102,13 @@ func HoldingsIn(m *wire.SweepAnswer) Holdings {
 
 // Order encodes the step, whose rows must all be of one chapter or extract.
 func (s *Step) Order() *wire.SweepOrder {
+	return &wire.SweepOrder{Stamp: s.message(), Step: encodeStretches(s.Stretches)}
+}
+
+func encodeStretches(stretches []payloads.Stretch) *wire.SweepStep {
 	m, rows := &wire.SweepStep{}, &homelink.RowEncoder{}
 	named, last := map[uint32]uint32{}, payloads.Chapter{}
-	for _, stretch := range s.Stretches {
+	for _, stretch := range stretches {
 		m.Runs = append(m.Runs, &wire.SweptRun{
 			Topic: uint32(stretch.Lane.Topic), Lane: stretch.Lane.Number, From: stretch.Before.End, Rows: uint32(len(stretch.Rows)),
 			Before: stretch.Before.Chain[:], After: stretch.Rows[len(stretch.Rows)-1].Chain[:],
@@ -121,12 +125,16 @@ func (s *Step) Order() *wire.SweepOrder {
 		}
 	}
 	m.Rows = rows.Finish()
-	return &wire.SweepOrder{Stamp: s.message(), Step: m}
+	return m
 }
 
 // StepIn undoes Order.
 func StepIn(order *wire.SweepOrder) (*Step, error) {
-	m := order.Step
+	stretches, err := stretchesIn(order.Step)
+	return &Step{stampIn(order.Stamp), stretches}, err
+}
+
+func stretchesIn(m *wire.SweepStep) (stretches []payloads.Stretch, _ error) {
 	names, err := homelink.DecodeNames(m.GetRows())
 	if err != nil || len(m.GetTime()) != len(names) || len(m.GetHeight()) != len(names) || len(m.GetShared()) != len(names) {
 		return nil, ErrMalformed
@@ -137,14 +145,13 @@ func StepIn(order *wire.SweepOrder) (*Step, error) {
 		rows[i].Part, rows[i].Local = payloads.Part{Name: names[bundle], At: columns.At[i], Length: columns.Length[i], Shared: m.Shared[bundle]}, homelink.LocalIn(columns, i)
 		rows[i].Origin = lane.Origin{Member: wire.MemberID(columns.Member[i]), Producer: wire.SessionID(columns.Producer[i]), Time: m.Time[bundle], Height: m.Height[bundle]}
 	}
-	s := &Step{Stamp: stampIn(order.Stamp)}
 	for _, run := range m.GetRuns() {
 		if run.Rows == 0 || int64(run.Rows) > int64(len(rows)) || len(run.Before) != proof.Size || len(run.After) != proof.Size {
 			return nil, ErrMalformed
 		}
 		rows[run.Rows-1].Chain = proof.Hash(run.After)
 		id, before := lane.ID{Topic: wire.TopicID(run.Topic), Number: run.Lane}, lane.Head{End: run.From, Chain: proof.Hash(run.Before)}
-		s.Stretches, rows = append(s.Stretches, payloads.Stretch{Lane: id, Before: before, Rows: rows[:run.Rows]}), rows[run.Rows:]
+		stretches, rows = append(stretches, payloads.Stretch{Lane: id, Before: before, Rows: rows[:run.Rows]}), rows[run.Rows:]
 	}
-	return s, nil
+	return stretches, nil
 }
