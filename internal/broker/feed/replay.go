@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
@@ -58,18 +59,23 @@ type readAhead struct {
 	movedAt time.Time // when it was last sent one, or had none
 }
 
-// wantsReplay reports whether the lane is far back, among events that only bundles have.
+// wantsReplay reports whether the lane is far back, and not in the archive.
 func (s *subscription) wantsReplay() bool {
-	return !s.isSweptFor() && !s.trimmed() && s.next+farEvents < s.consumer.feed.block.Lanes.End(s.lane)
+	return !s.trimmed() && s.next+farEvents < s.consumer.feed.block.Lanes.End(s.lane)
+}
+
+// mayReplay is false for the workers of a voted group, which have the spools.
+func (c *consumer) mayReplay() bool {
+	f, group := c.feed, c.hello.Group
+	taken := func(r *replay) bool { return r != nil && r.consumer.account == c.account }
+	return len(c.cold)+c.reading >= replayLanes && f.cfg.Replays != nil && (group == "" || identity.OwnerOf(group) != "") &&
+		!c.account.participant && !slices.ContainsFunc(f.replays[:], taken) && !f.cfg.Loop.Now().Before(c.replayAfter)
 }
 
 // joinsReplay is for a subscription that would read from bundles by itself. It may start one.
 func (s *subscription) joinsReplay() bool {
 	c, f := s.consumer, s.consumer.feed
-	slot, now := slices.Index(f.replays[:], nil), f.cfg.Loop.Now()
-	taken := func(r *replay) bool { return r != nil && r.consumer.account == c.account }
-	if len(c.cold)+c.reading >= replayLanes && slot >= 0 && f.cfg.Replays != nil && !c.account.participant &&
-		!slices.ContainsFunc(f.replays[:], taken) && !now.Before(c.replayAfter) && !s.dropped && s.wantsReplay() {
+	if slot := slices.Index(f.replays[:], nil); slot >= 0 && c.mayReplay() && !s.dropped && s.wantsReplay() {
 		c.replay = &replay{consumer: c, slot: slot}
 		f.replays[slot] = c.replay
 		c.replay.open()
