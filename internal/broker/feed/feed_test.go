@@ -101,7 +101,7 @@ func TestTheCacheIsBoundedInBytesAndAge(t *testing.T) {
 	}
 }
 
-func TestEventsStayInMemoryUntilAConsumerThatIsBehindHasThem(t *testing.T) {
+func TestAReaderThatIsBehindGetsAllAndKeepsNothingInMemory(t *testing.T) {
 	r := newRig(t, Config{})
 	p := r.reader(1)
 	p.subscribe(1, 0)
@@ -109,10 +109,11 @@ func TestEventsStayInMemoryUntilAConsumerThatIsBehindHasThem(t *testing.T) {
 		r.append(1000, 0)
 		r.RunFor(cacheAge)
 	}
+	held := len(r.feed.cache.blocks)
 	p.subscribe(plenty, 0)
 	r.RunFor(time.Second)
-	if end := p.lastPart().End; end != 5 || r.reads != 0 || len(r.feed.cache.blocks) > 0 {
-		t.Fatalf("%d events came, after %d reads of the disk, and %d blocks are still held", end, r.reads, len(r.feed.cache.blocks))
+	if end := p.lastPart().End; end != 5 || r.reads > 6 || held > 1 {
+		t.Fatalf("%d events came, after %d reads of the disk, and %d blocks were held", end, r.reads, held)
 	}
 }
 

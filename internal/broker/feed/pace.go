@@ -151,6 +151,20 @@ func spreadOver(d time.Duration, number uint64) time.Duration {
 	return time.Duration((number * goldenRatio >> 32) * uint64(d) >> 32)
 }
 
+func (f *Feed) reviewLeeway() {
+	var paid traffic
+	for _, a := range f.accounts.Values() {
+		paid.bytes += uint64(a.spent)
+	}
+	earned := f.pace.catchUp.latest()
+	adjustLeeway(&f.leeway, paid.latest(), earned, f.pace.live.rate.Mean)
+	if f.delayed { // their delay may then be at its bound, and show nothing more
+		f.leeway.GiveWay(paid.latest() + earned)
+	} else if f.delay() == 0 {
+		f.leeway.Lift()
+	}
+}
+
 // adjustLeeway takes the rates at which old events were sent since the last survey, and new ones.
 func adjustLeeway(l *fair.Leeway, paid, earned, live float64) {
 	l.Adjust(paid+earned, leastLeeway(earned, live), earned > max(paid, minPaid/4))

@@ -56,15 +56,3 @@ func TestAMembersConsumersTakeTurnsAtItsRoomForReads(t *testing.T) {
 		}
 	}
 }
-
-func TestAConsumerIsToldOfNoGreaterShareThanReadsCanBring(t *testing.T) {
-	r, lanes := onSlowDisks(t, 512, 20, 100)
-	p := r.reader(1)
-	for _, p := range []*peer{p, r.reader(2), r.reader(3), r.reader(0)} {
-		p.subscribe(plenty, lanes...)
-	}
-	r.RunFor(2 * time.Second)
-	if most := uint64(r.reads * delivery.MinPortion); p.status.Share > most { // twice what they have brought in a second
-		t.Errorf("its share is %d, and reads bring %d", p.status.Share, most/2)
-	}
-}

@@ -12,28 +12,26 @@ import (
 )
 
 const (
-	// A consumer has a replay once replayLanes of its lanes are far back. Fewer gain nothing by being read together.
-	replayLanes = 16
+	// A replay is for at least so many lanes and events. Fewer gain nothing by being read together.
+	replayLanes, replayEvents = 16, 1024
 	// What a replay has read and not sent is about replaySpan of its member's share, in about replaySteps steps.
 	replaySpan, replaySteps          = 500 * time.Millisecond, 4
 	leastReplayBytes, maxReplayBytes = 1 << 20, replaySteps * spoollink.MaxReplayStep
-	// A lane that lies ahead of a replay waits while that brings so many bytes for others, and then reads by itself.
-	replayWait = 256 << 20
-	// stuckAfter is how long a lane that takes nothing may hold up the others, and how long a replay that failed rests.
+	// stuckAfter is how long a lane that takes nothing may hold up the others, and one that lies elsewhere waits for them.
+	// A replay that has ended is not followed by another for that long.
 	stuckAfter = 2 * time.Second
 	// A member pays for a passage that it gives up, since the voter has read the rows of the whole chapter.
 	givenUpCharge = 16 << 20
 )
 
 // replay reads many of a consumer's lanes together, in the order of their bundles, so that each bundle is read once.
-// It is for events that no spool is to have. It keeps them in memory until they are sent, and goes no faster than that.
+// It keeps their events in memory until they are sent, and goes no faster than that.
 type replay struct {
 	consumer *consumer
 	slot     int
 	lanes    []*subscription // of the latest passage, in order
 	fetching []*replayStep   // oldest first
 	held     int             // the bytes of all steps with an unsent run
-	dealt    int64           // those of all steps so far
 	calling  bool
 	passing  bool // a passage is open
 	ended    bool // it opens no other
@@ -55,24 +53,25 @@ type readAhead struct {
 	steps   []*replayStep
 	to      uint64    // the end of those, and of the runs that are being fetched
 	until   uint64    // the end of what the replay is to bring, or 0
-	dealtAt int64     // the replay's count when it last had rows
+	leftAt  time.Time // since when passages have left it out, if the last did
 	movedAt time.Time // when it was last sent one, or had none
 }
 
-// wantsReplay reports whether the lane is far back, and not in the archive.
+// wantsReplay reports whether the lane has yet to reach its end or is far from it, and is not in the archive.
 func (s *subscription) wantsReplay() bool {
-	return !s.trimmed() && s.next+farEvents < s.consumer.feed.block.Lanes.End(s.lane)
+	end := s.consumer.feed.block.Lanes.End(s.lane)
+	return !s.trimmed() && (s.next < end && !s.wasLevel || s.next+farEvents < end)
 }
 
 // mayReplay is false for the workers of a voted group, which have the spools.
 func (c *consumer) mayReplay() bool {
 	f, group := c.feed, c.hello.Group
 	taken := func(r *replay) bool { return r != nil && r.consumer.account == c.account }
-	return len(c.cold)+c.reading >= replayLanes && f.cfg.Replays != nil && (group == "" || identity.OwnerOf(group) != "") &&
+	return len(c.cold)+c.reading+1 >= replayLanes && f.cfg.Replays != nil && (group == "" || identity.OwnerOf(group) != "") &&
 		!c.account.participant && !slices.ContainsFunc(f.replays[:], taken) && !f.cfg.Loop.Now().Before(c.replayAfter)
 }
 
-// joinsReplay is for a subscription that would read from bundles by itself. It may start one.
+// joinsReplay is for a subscription that would read by itself. It may start one.
 func (s *subscription) joinsReplay() bool {
 	c, f := s.consumer, s.consumer.feed
 	if slot := slices.Index(f.replays[:], nil); slot >= 0 && c.mayReplay() && !s.dropped && s.wantsReplay() {
@@ -85,34 +84,39 @@ func (s *subscription) joinsReplay() bool {
 
 func (s *subscription) awaitsReplay() bool {
 	r, a := s.consumer.replay, &s.ahead
-	return r != nil && (s.next < a.to || s.next < a.until && !r.ended && r.dealt-a.dealtAt < replayWait)
+	return r != nil && (s.next < a.to || s.next < a.until && !r.ended && (a.leftAt.IsZero() || s.consumer.feed.cfg.Loop.Now().Sub(a.leftAt) < stuckAfter))
 }
 
-// open begins a passage for the lanes that are far back, or were and have yet to reach what was then their end.
+// open begins a passage for the lanes that want one.
 func (r *replay) open() {
 	c, f := r.consumer, r.consumer.feed
 	var wants []spoollink.Want
+	var events uint64
 	before := r.lanes
 	r.lanes = nil
 	for _, number := range slices.Sorted(maps.Keys(c.subscriptions)) {
 		s := c.subscriptions[number]
 		a, from := &s.ahead, max(s.next, s.ahead.to)
 		// One that has neither credit nor events in hand has been stuck.
-		if s.wantsReplay() && (s.needs == 0 || s.next < a.to) {
-			if a.dealtAt == 0 {
-				a.dealtAt = r.dealt
-			}
+		if a.until = 0; s.wantsReplay() && (s.needs == 0 || s.next < a.to) {
 			a.until = f.block.Lanes.End(s.lane)
 		}
 		if from < a.until {
 			wants, r.lanes = append(wants, spoollink.Want{Lane: s.lane, Range: lane.Range{From: from, To: a.until}}), append(r.lanes, s)
+			events += a.until - from
 		}
 	}
 	r.wake(before)
-	if len(wants) < replayLanes {
+	if len(wants) < replayLanes || events < replayEvents {
 		r.end()
 		return
 	}
+	c.cold = slices.DeleteFunc(c.cold, func(s *subscription) bool {
+		if s.awaitsReplay() {
+			s.rest()
+		}
+		return s.state == resting
+	})
 	c.account.spend(laneCharge * len(wants))
 	r.call(wants)
 }
@@ -126,10 +130,8 @@ func (r *replay) call(wants []spoollink.Want) {
 	r.calling = true
 	f.cfg.Replays.Replay(f.cfg.Loop, &spoollink.ReplayCall{Slot: r.slot, MaxBytes: r.window() / replaySteps, Wants: wants}, func(step spoollink.ReplayStep) {
 		r.calling, r.passing = false, len(step.Stretches) > 0
-		for _, id := range step.Left {
-			if s := r.consumer.subscriptions[id.Number]; s != nil {
-				s.ahead.until = 0
-			}
+		if len(wants) > 0 {
+			r.noteLeft(step.Left)
 		}
 		// A passage that no lane has a use for would go on as fast as the voter can.
 		if used := !r.ended && r.fetch(step.Stretches); !used && (r.passing || len(wants) > 0) {
@@ -137,6 +139,17 @@ func (r *replay) call(wants []spoollink.Want) {
 		}
 		r.advance()
 	})
+}
+
+// noteLeft takes the lanes that a new passage leaves out, in order.
+func (r *replay) noteLeft(left []lane.ID) {
+	for _, s := range r.lanes {
+		if _, found := slices.BinarySearchFunc(left, s.lane, lane.ID.Compare); !found {
+			s.ahead.leftAt = time.Time{}
+		} else if s.ahead.leftAt.IsZero() {
+			s.ahead.leftAt = r.consumer.feed.cfg.Loop.Now()
+		}
+	}
 }
 
 // fetch reports whether any stretch follows on what its lane has.
@@ -147,7 +160,7 @@ func (r *replay) fetch(stretches []payloads.Stretch) bool {
 		if s == nil || s.ahead.until == 0 || one.Before.End > max(s.next, s.ahead.to) || one.Range().To <= max(s.next, s.ahead.to) {
 			return true
 		}
-		s.ahead.to, s.ahead.dealtAt, step.lanes = one.Range().To, r.dealt+1, append(step.lanes, s)
+		s.ahead.to, step.lanes = one.Range().To, append(step.lanes, s)
 		for i := range one.Rows {
 			step.bytes += int(one.Rows[i].Length) + rowBytes
 		}
@@ -156,7 +169,7 @@ func (r *replay) fetch(stretches []payloads.Stretch) bool {
 	if len(stretches) == 0 {
 		return false
 	}
-	r.fetching, r.held, r.dealt = append(r.fetching, step), r.held+step.bytes, r.dealt+int64(step.bytes)
+	r.fetching, r.held = append(r.fetching, step), r.held+step.bytes
 	payloads.Fetch(f.cfg.Loop, f.cfg.Stores, stretches, func(runs []lane.Run) {
 		for i := range runs {
 			if runs[i].Range() != stretches[i].Range() {
@@ -228,7 +241,7 @@ func (s *subscription) leaveReplay() {
 		s.consumer.account.chargeUnsent(run.Entries[max(s.next, run.from)-run.from:])
 		s.ahead.steps[i].noteSent()
 	}
-	s.ahead = readAhead{dealtAt: s.ahead.dealtAt}
+	s.ahead = readAhead{}
 }
 
 // advance asks for the next step if there is room, or frees the slot once an ended replay has sent all.

@@ -13,7 +13,7 @@ type watchers struct {
 	owners []*subscription
 	// waiting have credit, and lack only their next event. Whoever leaves it is served, and pays, or is parked.
 	waiting byNext
-	all     byNext
+	open    int // subscriptions
 	shelf
 	leaf int // its place among the heads that were last signed with it
 }
@@ -21,7 +21,7 @@ type watchers struct {
 func (f *Feed) watchersOf(id lane.ID) *watchers {
 	w := f.watchers.Get(id)
 	if w == nil {
-		w = &watchers{waiting: byNext{slot: inWaiting}, all: byNext{slot: inAll}}
+		w = &watchers{}
 		f.watchers.Set(id, w)
 	}
 	return w
@@ -31,7 +31,7 @@ func (f *Feed) watchersOf(id lane.ID) *watchers {
 func (f *Feed) forgetUnwatched() {
 	for _, lanes := range f.watchers {
 		for i, w := range lanes {
-			if w != nil && w.all.Len()+len(w.runs)+len(w.coming) == 0 {
+			if w != nil && w.open+len(w.runs)+len(w.coming) == 0 {
 				lanes[i] = nil
 			}
 		}
@@ -61,23 +61,14 @@ func (s *subscription) setOwner(owner bool) {
 	s.allowance = allowance{opened: f.cfg.Loop.Now(), from: f.block.Lanes.End(s.lane), end: f.block.Lanes.End(s.lane)}
 }
 
-// These index a subscription's places.
-const (
-	inWaiting = iota
-	inAll
-)
-
 // byNext is a heap of subscriptions, with the lowest next offset first.
-type byNext struct {
-	subscriptions []*subscription
-	slot          int
-}
+type byNext struct{ subscriptions []*subscription }
 
 func (h *byNext) anyBelow(end uint64) bool { return h.Len() > 0 && h.subscriptions[0].next < end }
 
 // place puts s where its offset now belongs.
 func (h *byNext) place(s *subscription) {
-	if at := s.places[h.slot]; at > 0 {
+	if at := s.place; at > 0 {
 		heap.Fix(h, at-1)
 	} else {
 		heap.Push(h, s)
@@ -85,7 +76,7 @@ func (h *byNext) place(s *subscription) {
 }
 
 func (h *byNext) remove(s *subscription) {
-	if at := s.places[h.slot]; at > 0 {
+	if at := s.place; at > 0 {
 		heap.Remove(h, at-1)
 	}
 }
@@ -97,18 +88,18 @@ func (h *byNext) Less(i, j int) bool { return h.subscriptions[i].next < h.subscr
 func (h *byNext) Swap(i, j int) {
 	all := h.subscriptions
 	all[i], all[j] = all[j], all[i]
-	all[i].places[h.slot], all[j].places[h.slot] = i+1, j+1
+	all[i].place, all[j].place = i+1, j+1
 }
 
 func (h *byNext) Push(x any) {
 	s := x.(*subscription)
 	h.subscriptions = append(h.subscriptions, s)
-	s.places[h.slot] = h.Len()
+	s.place = h.Len()
 }
 
 func (h *byNext) Pop() any {
 	last := h.Len() - 1
 	s := h.subscriptions[last]
-	h.subscriptions, s.places[h.slot] = slices.Delete(h.subscriptions, last, last+1), 0
+	h.subscriptions, s.place = slices.Delete(h.subscriptions, last, last+1), 0
 	return s
 }

@@ -60,7 +60,7 @@ func TestSubscriptionsThatAreSentNothingDoNotStopOthersEvents(t *testing.T) {
 			}
 			after := idle()
 			for i := range after {
-				after[i].places = before[i].places // others pass it in its lane's heaps
+				after[i].place = before[i].place // others pass it in its lane's heap
 			}
 			if w := r.feed.watchersOf(before[0].lane); len(before) != 3 || !reflect.DeepEqual(before, after) || len(w.owners) != 1 {
 				t.Errorf("blocks visit %d owners, and changed\n%+v to\n%+v", len(w.owners), before, after)

@@ -888,7 +888,7 @@ type ReplayAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	Step          *SweepStep             `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"` // with no runs once the passage has ended
-	Left          *LaneList              `protobuf:"bytes,3,opt,name=left,proto3" json:"left,omitempty"` // lanes that stand before the passage, or cannot be read
+	Left          *LaneList              `protobuf:"bytes,3,opt,name=left,proto3" json:"left,omitempty"` // the lanes that a new passage leaves out, in order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -53,9 +53,12 @@ func (l *Leeway) Adjust(used, least float64, heavy bool) {
 	if delay <= allowed {
 		l.Rate = min(max(l.Rate, least)*1.25, 2*used)
 	} else {
-		l.Rate = min(l.Rate, used) * 0.75
+		l.GiveWay(min(l.Rate, used))
 	}
 }
+
+// GiveWay is for a time in which new events are held up, whatever their delay shows.
+func (l *Leeway) GiveWay(used float64) { l.Rate = min(l.Rate, used*0.75) }
 
 // Lift is for a time in which there are no new events to delay.
 func (l *Leeway) Lift() { l.Rate, l.Pressed, l.Strained = math.Inf(1), false, false }

@@ -41,7 +41,7 @@ type Want struct {
 // ReplayStep answers a call. It has no stretches once the passage has ended or failed.
 type ReplayStep struct {
 	Stretches []payloads.Stretch
-	// Left is the lanes that stand before a new passage, or cannot be read.
+	// Left is the lanes that a new passage leaves out, in order.
 	Left []lane.ID
 }
 

@@ -76,11 +76,12 @@ func openReplay(history *datadir.History, wants []spoollink.Want) (_ *datadir.Pa
 	slices.SortStableFunc(byAge, func(a, b datadir.Reach) int { return cmp.Compare(a.Since(), b.Since()) })
 	rear := &byAge[len(byAge)/strayParts]
 	reaches = slices.DeleteFunc(reaches, func(r datadir.Reach) bool {
-		if r.Since() < rear.Since() {
+		if !r.Beside(rear) {
 			left = append(left, r.Lane)
 		}
 		return !r.Beside(rear)
 	})
+	slices.SortFunc(left, lane.ID.Compare)
 	p, _ := history.Passage(reaches) // as for Next
 	return p, left
 }
