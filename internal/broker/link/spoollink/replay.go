@@ -9,8 +9,12 @@ import (
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
-// A feed has at most MaxReplays at once, each in a slot. A step of one asks for at most MaxReplayStep bytes.
-const MaxReplays, MaxReplayStep = 4, 8 << 20
+const (
+	// MaxReplays is how many a feed has at once, each in a slot.
+	MaxReplays = 4
+	// MaxReplayStep is the most bytes that one call asks for.
+	MaxReplayStep = 8 << 20
+)
 
 // ReplayChannel carries wire.ReplayCall up from a home, and wire.ReplayAnswer down.
 var ReplayChannel = transport.Channel{
