@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"math/bits"
 	"slices"
-	"sort"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -55,50 +54,22 @@ type Change struct {
 // With returns a copy with some leaves changed, hashing only the nodes above them.
 // Changes in order of index cost least.
 func (t Tree) With(changes []Change) Tree {
-	t.nodes = slices.Clone(t.nodes)
-	t.raise(t.set(changes), 1)
-	return t
-}
-
-// pieceLeaves take several times as long to hash as another processor takes to wake.
-const pieceLeaves = 512
-
-// WithSpread is With for changes that are in order. It calls spread, which may run its n pieces at once.
-func (t Tree) WithSpread(spread func(n int, piece func(int)), changes []Change) Tree {
-	t.nodes = slices.Clone(t.nodes)
-	var pieces [][]Change
-	for len(changes) > 0 {
-		n := sort.Search(len(changes), func(i int) bool { return changes[i].Index/pieceLeaves > changes[0].Index/pieceLeaves })
-		pieces, changes = append(pieces, changes[:n]), changes[n:]
-	}
-	tops, width := make([]int, len(pieces)), max(len(t.nodes)/2/pieceLeaves, 1)
-	spread(len(pieces), func(i int) { tops[i] = t.raise(t.set(pieces[i]), width)[0] })
-	t.raise(tops, 1)
-	return t
-}
-
-// set changes leaves in place, and returns their nodes.
-func (t Tree) set(changes []Change) []int {
-	changed := make([]int, len(changes))
+	nodes := slices.Clone(t.nodes)
+	stale := make([]int, len(changes))
 	for i, c := range changes {
-		changed[i] = len(t.nodes)/2 + c.Index
-		t.nodes[changed[i]] = c.Leaf
+		stale[i] = len(nodes)/2 + c.Index
+		nodes[stale[i]] = c.Leaf
 	}
-	return changed
-}
-
-// raise hashes the nodes above some of one level, up to the level of a width, and returns those of that.
-func (t Tree) raise(changed []int, width int) []int {
-	for len(changed) > 0 && changed[0] >= 2*width {
-		for i := range changed {
-			changed[i] /= 2
+	for len(stale) > 0 && stale[0] > 1 {
+		for i := range stale {
+			stale[i] /= 2
 		}
-		changed = slices.Compact(changed)
-		for _, i := range changed {
-			t.nodes[i] = parent(&t.nodes[2*i], &t.nodes[2*i+1])
+		stale = slices.Compact(stale)
+		for _, i := range stale {
+			nodes[i] = parent(&nodes[2*i], &nodes[2*i+1])
 		}
 	}
-	return changed
+	return Tree{nodes}
 }
 
 // Root returns the hash that covers every leaf.

@@ -3,8 +3,6 @@ package proof_test
 import (
 	"math/bits"
 	"reflect"
-	"slices"
-	"sync"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -46,27 +44,6 @@ func TestChangingLeavesEqualsRebuilding(t *testing.T) {
 		}
 		if before.With(changes).Root() != proof.NewTree(leaves).Root() || before.Root() != root {
 			t.Fatal("the changed tree differs from a rebuilt one, or the old tree changed")
-		}
-	})
-}
-
-func TestChangingLeavesSideBySideGivesTheSameTree(t *testing.T) {
-	atOnce := func(n int, piece func(int)) {
-		var pieces sync.WaitGroup
-		for i := range n {
-			pieces.Go(func() { piece(i) })
-		}
-		pieces.Wait()
-	}
-	rapid.Check(t, func(t *rapid.T) {
-		count := rapid.SampledFrom([]int{1, 3, 512, 513, 3000}).Draw(t, "leaves")
-		before := proof.NewTree(make([]proof.Hash, count))
-		var changes []proof.Change
-		for _, i := range slices.Sorted(slices.Values(rapid.SliceOf(rapid.IntRange(0, count-1)).Draw(t, "changed"))) {
-			changes = append(changes, proof.Change{Index: i, Leaf: hashes.Draw(t, "new")})
-		}
-		if !reflect.DeepEqual(before.WithSpread(atOnce, changes), before.With(changes)) {
-			t.Fatal("the trees differ")
 		}
 	})
 }
