@@ -161,6 +161,28 @@ func TestAWorkerShedsOnlyTheLanesThatItsHandlerCannotKeepUpWith(t *testing.T) {
 	}
 }
 
+// The worker's rest ends after four stall ages, and the lane may be shed only once in eight.
+func TestALaneThatReturnsToAWorkerThatIsTooSlowForItIsShedAgainInTime(t *testing.T) {
+	known.Bug(t)
+	c := start(t, 4, 20*time.Millisecond)
+	slow, _, _ := c.colleagues()
+	first := slow.anyLane()
+	slow.handle = func(call worker.Call) (time.Duration, error) {
+		if call.Lane != first {
+			return 0, nil
+		}
+		return 30 * time.Millisecond * time.Duration(len(call.Events)), nil
+	}
+	var worst time.Duration
+	for range 60 {
+		c.RunFor(time.Second)
+		worst = max(worst, time.Duration(c.describe().Lanes[first].Lag))
+	}
+	if worst > 6*time.Second { // which the first shedding may take
+		t.Errorf("the lane was %v late, beside a colleague with room for it", worst)
+	}
+}
+
 // puller reads far ahead, as a Kafka client does, and finishes now and then what its program has got through.
 type puller struct {
 	held   [lanes]*worker.Lane

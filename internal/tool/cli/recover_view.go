@@ -95,6 +95,10 @@ func planRisks(p *recovery.Plan) []string {
 	} else if p.Statement.GetGiveUp() || p.LiarsToLose() == 0 {
 		add("Votes in lost blocks are lost too, so a topic may no longer list its archives, and retention then waits for none. Check each with tallylog topic describe before producers start.")
 	}
+	if p.MayLoseVotes() {
+		add("A lost vote that took a reader, writer or worker off a list, banned a member or paused a group is undone as soon as the cluster runs, and nothing waits for it. " +
+			"Stop producers and workers before you apply this plan, and start them once you have repeated each such vote, and each lost request to pause.")
+	}
 	if ids, highest := p.Traces(); len(ids) > 0 {
 		add("BLOCKS UP TO %d ARE GIVEN UP. The folders of these have parts of them, but no broker can execute them: %s. "+
 			"If a better folder or backup exists, start its broker and plan again.", highest, names(ids))

@@ -58,3 +58,20 @@ func TestAPlanSaysThatItMayRaiseTheRules(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanThatMayLoseVotesSaysThatBansAndPausesGoWithThem(t *testing.T) {
+	for rules := identity.FifthRules; rules <= identity.NewestRules; rules++ {
+		for whole := range 5 {
+			plan := &recovery.Plan{
+				Cluster:   identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(rules) }).Cluster,
+				Statement: &wire.RecoveryStatement{Rules: uint32(rules)},
+			}
+			for i := range 4 {
+				plan.Accounts = append(plan.Accounts, &wire.RecoveryAccount{Whole: i < whole})
+			}
+			if got := strings.Join(planRisks(plan), "\n"); strings.Contains(got, "banned a member or paused a group") != (whole < 3) {
+				t.Errorf("under rules %d, with %d brokers whole:\n%s", rules, whole, got)
+			}
+		}
+	}
+}
