@@ -86,21 +86,27 @@ var seventhRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.Silence.debts":                 true,
 }
 
+// firstKnownTo gives the rules with which requests gained each of those fields.
+var firstKnownTo = func() map[protoreflect.FullName]Rules {
+	all := map[protoreflect.FullName]Rules{}
+	for i, fields := range []map[protoreflect.FullName]bool{thirdRulesFields, fourthRulesFields, fifthRulesFields, sixthRulesFields, seventhRulesFields} {
+		for name := range fields {
+			all[name] = ThirdRules + Rules(i)
+		}
+	}
+	return all
+}()
+
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.
 func rulesNeeded(s *wire.SignedRequest) Rules {
-	switch {
-	case wire.DroppedWithout(seventhRulesFields, s.Body, (*wire.Request)(nil)):
-		return SeventhRules
-	case wire.DroppedWithout(sixthRulesFields, s.Body, (*wire.Request)(nil)):
-		return SixthRules
-	case wire.DroppedWithout(fifthRulesFields, s.Body, (*wire.Request)(nil)):
-		return FifthRules
-	case wire.DroppedWithout(fourthRulesFields, s.Body, (*wire.Request)(nil)):
-		return FourthRules
-	case wire.DroppedWithout(thirdRulesFields, s.Body, (*wire.Request)(nil)):
-		return ThirdRules
+	needed := FirstRules
+	if !wire.EveryField(s.Body, (*wire.Request)(nil), func(name protoreflect.FullName) bool {
+		needed = max(needed, firstKnownTo[name])
+		return true
+	}) {
+		return NewestRules
 	}
-	return FirstRules
+	return needed
 }
 
 // ErrOutdated means that the cluster follows rules that this build does not have.

@@ -12,22 +12,27 @@ func Dropped(b []byte, m proto.Message) bool { return DroppedWithout(nil, b, m) 
 // DroppedWithout is Dropped as a build that lacks some fields would find it. Only the bytes
 // can tell, since a field that is empty, or that a later one replaces, leaves no trace in m.
 func DroppedWithout(lacking map[protoreflect.FullName]bool, b []byte, m proto.Message) bool {
-	return dropped(lacking, b, m.ProtoReflect().Descriptor())
+	return !EveryField(b, m, func(name protoreflect.FullName) bool { return !lacking[name] })
 }
 
-func dropped(lacking map[protoreflect.FullName]bool, b []byte, message protoreflect.MessageDescriptor) bool {
-	for len(b) > 0 {
+// EveryField reports whether Decode takes each field of b into m, at any depth, and so does take.
+func EveryField(b []byte, m proto.Message, take func(protoreflect.FullName) bool) bool {
+	return everyField(b, m.ProtoReflect().Descriptor(), take)
+}
+
+func everyField(b []byte, message protoreflect.MessageDescriptor, take func(protoreflect.FullName) bool) bool {
+	for fields := message.Fields(); len(b) > 0; {
 		number, form, size := protowire.ConsumeField(b)
-		field := message.Fields().ByNumber(number)
-		if size < 0 || field == nil || lacking[field.FullName()] || !fits(field, form) {
-			return true
+		field := fields.ByNumber(number)
+		if size < 0 || field == nil || !fits(field, form) || !take(field.FullName()) {
+			return false
 		}
-		if field.Message() != nil && dropped(lacking, contents(b), field.Message()) {
-			return true
+		if inner := field.Message(); inner != nil && !everyField(contents(b), inner, take) {
+			return false
 		}
 		b = b[size:]
 	}
-	return false
+	return true
 }
 
 // fits reports whether a field can have that form. In another, it counts as unknown.
