@@ -85,6 +85,21 @@ func TestCreditStopsALaneAndSaysWhatItNeeds(t *testing.T) {
 	}
 }
 
+func TestCreditForALaneThatWasSentWholeTakesNoTurn(t *testing.T) {
+	r := newRig(t, Config{})
+	r.append(1000, 0)
+	p := r.reader(1)
+	p.subscribe(plenty, 0)
+	due := r.feed.consumers[0].turn.Due()
+	if p.subscribe(2*plenty, 0); !r.feed.consumers[0].turn.Due().Equal(due) {
+		t.Error("the feed set a timer with nothing to send")
+	}
+	r.append(1000, 0)
+	if r.RunFor(10 * ms); p.lastPart().End != 2 {
+		t.Fatalf("got %v", p.lastPart())
+	}
+}
+
 func TestTheCacheIsBoundedInBytesAndAge(t *testing.T) {
 	r := newRig(t, Config{CacheBytes: 100_000})
 	for range 50 {
