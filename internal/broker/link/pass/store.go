@@ -214,8 +214,7 @@ func (p *Passer) dialled(g *passage, voter transport.Conn, introduction *wire.Pa
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
 			if len(f.Head) > 0 {
-				g.Send(f.Head)
-				return nil, nil
+				return func() { g.Send(f.Head) }, nil // from off the loop, it would wake a thread to write
 			}
 			return func() {
 				g.accepted = true
