@@ -21,12 +21,13 @@ type System struct {
 	running  sync.WaitGroup // one until Stop, one for the driver, and one for each call of Go
 	crew     crew
 	resume   func()       // drives it for as long as it has work
-	lazy     atomic.Bool  // a timer will run what was posted lazily
 	choresAt atomic.Int64 // the age of the loop at which its chores are overdue, or zero if it has none
 
 	mu           sync.Mutex
 	driven       bool // a goroutine is running its functions, or is about to
 	queue, spare []func()
+	lazy         bool // lazyTimer is set, for what was posted lazily
+	lazyTimer    *time.Timer
 	chores       *chores
 	forks        []*System
 }
@@ -39,6 +40,8 @@ func newSystem(measures *measure.Set) *System {
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	s := &System{began: time.Now(), rand: rand.New(rand.NewChaCha8(seed)), measures: measures}
 	s.resume = func() { s.drive(false) }
+	s.lazyTimer = time.AfterFunc(lazyWait, func() { s.Post(func() {}) })
+	s.lazyTimer.Stop()
 	s.running.Add(1)
 	return s
 }

@@ -54,6 +54,10 @@ func (s *System) drive(guest bool) {
 			s.crew.run(s.resume)
 			break
 		}
+		if s.lazy {
+			s.lazy = false
+			s.lazyTimer.Stop()
+		}
 		batch := s.queue
 		s.queue = s.spare[:0]
 		s.mu.Unlock()
@@ -95,8 +99,14 @@ func PostLazily(l Loop, f func()) {
 		l.Post(f)
 		return
 	}
-	if s.enqueue(f); !s.lazy.Swap(true) {
-		s.After(lazyWait, func() { s.lazy.Store(false) })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopped.Load() {
+		return
+	}
+	if s.queue = append(s.queue, f); !s.driven && !s.lazy {
+		s.lazy = true
+		s.lazyTimer.Reset(lazyWait)
 	}
 }
 
