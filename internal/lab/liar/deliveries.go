@@ -66,13 +66,28 @@ func forge(l *liar, told func()) {
 	}))
 }
 
-// reorder reverses the events of each delivery, and signs heads to match.
+// reorder reverses the events of each delivery, and signs heads to match. Most workers of several topics get true events and false ends instead.
 func reorder(l *liar, told func()) {
-	l.deceive(falsify(told, func(entries []lane.Entry) bool {
+	reverse := falsify(told, func(entries []lane.Entry) bool {
 		slices.Reverse(entries)
 		return len(entries) > 1
-	}))
+	})
+	l.deceive(func(s *source, down *wire.FeedDown, body []byte) []byte {
+		topics, how := lane.TopicsOf(s.hello), s.hello.GetWorker()%4
+		if !topics.Several() || how == 0 || len(down.Parts) == 0 {
+			return reverse(s, down, body)
+		}
+		told()
+		for _, part := range down.Parts {
+			part.Ends = falseEnds[how-1].Append(nil, len(topics))
+		}
+		delivery.SignHeads(s.notary(), delivery.RecoveryOf(down.Root), topics, down)
+		return body
+	})
 }
+
+// falseEnds say that every topic is quiet for ever, that each has more to come, and nothing of use.
+var falseEnds = [...]delivery.Ends{{Height: 1 << 40}, {Height: 1 << 40, Offsets: [lane.MaxGroupTopics]uint64(slices.Repeat([]uint64{1 << 40}, lane.MaxGroupTopics))}, {}}
 
 // withhold sends no events, while it goes on saying that all is well.
 func withhold(l *liar, told func()) {

@@ -62,6 +62,7 @@ type plan struct {
 	vandal, secrets, strand    bool
 	splits, archives           bool
 	late, absent               bool     // these groups
+	matching                   int      // the topics of a group with several, or 0
 	contest                    *contest // nil for most
 	ordeal                     *ordeal  // likewise
 	resultEvery                uint64   // so many events, or 0 if workers emit nothing
@@ -189,7 +190,7 @@ func (p *plan) keys() *identitytest.Keys {
 		// Short deadlines let a short storm reach them.
 		g := c.Groups[0]
 		g.Copies, g.SessionTimeout, g.HandoffDeadline, g.StallAge = p.copies, int64(time.Second), int64(2*time.Second), int64(3*time.Second)
-	}, identitytest.Stores(stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.addGrowingTopic, p.addResultsTopic, p.addArchivedTopic, p.addLateTopic, p.addAbsentGroup, p.floodSettings)
+	}, identitytest.Stores(stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.addGrowingTopic, p.addResultsTopic, p.addArchivedTopic, p.addLateTopic, p.addAbsentGroup, p.addMatchingTopics, p.floodSettings)
 }
 
 func (p *plan) String() string {
@@ -211,6 +212,9 @@ func (p *plan) String() string {
 	}
 	if p.splits {
 		names = append(names, "splits")
+	}
+	if p.matching > 0 {
+		names = append(names, fmt.Sprint("several-topics ", p.matching))
 	}
 	if p.archives {
 		names = append(names, archivedName)

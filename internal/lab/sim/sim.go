@@ -101,6 +101,7 @@ type run struct {
 	topics    *topics
 	secrets   *secrets
 	splits    *splits
+	matching  *matching
 	late      *latecomer
 	archives  archives
 	results   results
@@ -157,6 +158,7 @@ func (r *run) drawSeed() (script func()) {
 	r.planSecrets()
 	r.planSplits()
 	r.planResults()
+	r.planMatching()
 	r.plan.drawStores(r.rand)
 	r.plan.drawEndings(rand.New(rand.NewPCG(0, r.result.Seed)))
 	r.planSeating()
@@ -174,6 +176,7 @@ func (r *run) weatherStorm() {
 	r.judgeResults()
 	r.topics.settle()
 	r.secrets.settle()
+	r.matching.settle()
 	r.splits.settle()
 	r.archives.settle()
 	r.late.settle()
@@ -214,6 +217,7 @@ func (r *run) build() {
 	r.addSplits()
 	r.addArchives()
 	r.addLateGroup()
+	r.addMatching()
 	r.addReader()
 	r.addObserver()
 	r.addRegisters()

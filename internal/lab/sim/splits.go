@@ -113,15 +113,15 @@ func (s *splits) govern() {
 	next := r.nextConfig()
 	topic := next.Topics[s.topic-1]
 	if lanes := int(topic.Lanes) * (2 + r.rand.IntN(2)); r.rand.IntN(3) == 0 {
-		s.ask(&wire.Pause{Group: growing, Lanes: []uint32{r.rand.Uint32N(topic.Lanes)}, Resume: r.rand.IntN(2) == 0})
+		r.askForPause(&wire.Pause{Group: growing, Lanes: []uint32{r.rand.Uint32N(topic.Lanes)}, Resume: r.rand.IntN(2) == 0})
 	} else if lanes <= mostLanes && identity.Split(next, topic, lanes) == nil {
 		r.propose(next)
 	}
 }
 
-// ask has every admin ask for a pause, or for its end.
-func (s *splits) ask(op *wire.Pause) {
-	for _, admin := range s.run.admins {
+// askForPause has every admin ask for a pause, or for its end.
+func (r *run) askForPause(op *wire.Pause) {
+	for _, admin := range r.admins {
 		request := &wire.Request{Op: &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Pause{Pause: wire.Encode(op)}}}}
 		admin.Loop.Post(func() { admin.Submit(request, requestDeadline, func(*wire.Result, error) {}) })
 	}
@@ -245,7 +245,7 @@ func (s *splits) settle() {
 	}
 	r := s.run
 	r.retry(requestDeadline, s.unsettled, func() {
-		s.ask(&wire.Pause{Group: growing, Resume: true})
+		r.askForPause(&wire.Pause{Group: growing, Resume: true})
 		s.amend()
 	})
 	if r.plan.rules >= identity.FifthRules {
