@@ -4,7 +4,8 @@
 // Callers note every send's outcome and every handler call in a History, one for
 // each process, and give them all to Judge. A History is not safe for concurrent
 // use, but each Tenure may be fed from a goroutine of its own. Times count from
-// any origin that all histories share. A History covers one topic.
+// any origin that all histories share. A History covers one topic, or
+// several whose lanes are numbered in one row.
 //
 // A history stays small because it keeps sums, not events. Each event has a
 // fingerprint of its lane, offset and content. Producers add fingerprints up for

@@ -17,7 +17,7 @@ const (
 	// NothingLost: every acknowledged event reaches every group, or still waits for it.
 	NothingLost Promise = "nothing-lost"
 	// OneOrder: all consumers see one sequence in a lane, with each producer's
-	// events in their order and none stored twice.
+	// events in their order and none stored twice. Several topics' events come in the order of their blocks.
 	OneOrder Promise = "one-order"
 	// TrueContent: the event delivered at a position is the one acknowledged there.
 	TrueContent Promise = "true-content"
@@ -58,6 +58,8 @@ type Rules struct {
 	MoveWindow time.Duration
 	// Faulty is how many members may be hostile.
 	Faulty int
+	// LanesEach is set if the groups have several topics, to the lanes of one.
+	LanesEach int
 }
 
 // Verdict is the judgement of a run.
@@ -115,6 +117,7 @@ func Judge(rules Rules, histories ...*History) *Verdict {
 		j.judgeContent(uint32(lane), tenures)
 		j.judgeOwners(uint32(lane), tenures)
 	}
+	j.judgeInterleaving()
 	j.judgeStrays()
 	for _, h := range histories {
 		j.judgeCommits(h.Commits)

@@ -47,6 +47,8 @@ type Tenure struct {
 	Shed bool
 	// Delays has the longest that an event took to reach a call, for each second from that of FirstCall.
 	Delays []time.Duration
+	// Dates are set if the group has several topics.
+	Dates *Dates
 	// Repeats are stretches that this owner was given again.
 	Repeats []*Tenure
 

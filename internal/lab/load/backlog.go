@@ -88,9 +88,11 @@ func (p *process) showReading(ctx context.Context, client *tallylog.Client, read
 func (p *process) readBacklogs(ctx context.Context, client *tallylog.Client, reader string, has func(lane int) bool) {
 	defer p.showReading(ctx, client, reader)()
 	for _, g := range p.Scenario.Groups {
-		p.readBack(ctx, check.NothingLost, g.Name, has, func(ctx context.Context, progress func(uint64)) error {
-			return p.readUncommitted(ctx, client, g.Name, g.Topic(), has, progress)
-		})
+		for _, topic := range p.topicsOf(g) {
+			p.readBack(ctx, check.NothingLost, g.Name, has, func(ctx context.Context, progress func(uint64)) error {
+				return p.readUncommitted(ctx, client, g.Name, topic, has, progress)
+			})
+		}
 	}
 }
 
@@ -100,8 +102,8 @@ func (p *process) readUncommitted(ctx context.Context, client *tallylog.Client, 
 		return err
 	}
 	span := tallylog.Span{Topic: topic, From: map[int]uint64{}, UntilEnd: true}
-	for _, l := range info.Lanes {
-		if has(l.Lane) && uncommitted(l) {
+	for _, l := range info.In(topic).Lanes {
+		if has(p.laneOf(topic, l.Lane)) && uncommitted(l) {
 			span.Lanes, span.From[l.Lane] = append(span.Lanes, l.Lane), l.Committed
 		}
 	}
@@ -142,7 +144,7 @@ func (p *process) read(ctx context.Context, client *tallylog.Client, span tallyl
 	tenures := map[int]*check.Tenure{}
 	p.mu.Lock()
 	for _, lane := range span.Lanes {
-		reader.Lane = uint32(lane)
+		reader.Lane = uint32(p.laneOf(span.Topic, lane))
 		tenures[lane] = p.record.History.Tenure(reader)
 	}
 	p.mu.Unlock()

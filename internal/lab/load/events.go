@@ -55,6 +55,7 @@ func (p *payloads) verify(records []tallylog.Record) bool {
 type arrivals struct {
 	load     *scenario.Load
 	payloads *payloads
+	topics   []string
 	origin   time.Time
 	random   *rand.Rand
 	zipf     *rand.Zipf
@@ -64,7 +65,7 @@ type arrivals struct {
 
 func (p *process) newArrivals(name string) *arrivals {
 	l, random := &p.Scenario.Load, p.Scenario.Rand(name)
-	a := &arrivals{load: l, payloads: p.payloads, origin: p.Origin, random: random}
+	a := &arrivals{load: l, payloads: p.payloads, topics: p.topics, origin: p.Origin, random: random}
 	a.zipf = rand.NewZipf(random, l.ZipfExponent, l.ZipfOffset, l.Keys-1)
 	a.advance()
 	return a
@@ -85,6 +86,9 @@ func (a *arrivals) event() tallylog.Event {
 	start := len(a.scratch)
 	a.scratch = strconv.AppendUint(append(a.scratch, "account-"...), number, 10)
 	e := tallylog.Event{Topic: devnet.Topic, Key: a.scratch[start:], Timestamp: a.origin.Add(a.due)}
+	if len(a.topics) > 1 {
+		e.Topic = a.topics[a.random.IntN(len(a.topics))]
+	}
 	if a.load.Values == scenario.Payments {
 		start = len(a.scratch)
 		a.scratch = payment.Append(a.scratch, a.random, number, a.due)

@@ -117,5 +117,5 @@ func (p *process) notePassedOver(now time.Duration, group string, info *tallylog
 }
 
 func (p *process) noteCommit(group string, l tallylog.GroupLane) {
-	p.record.History.Committed(check.Commit{Group: group, Lane: uint32(l.Lane), Epoch: l.Epoch, Offset: l.Committed})
+	p.record.History.Committed(check.Commit{Group: group, Lane: uint32(p.laneOf(l.Topic, l.Lane)), Epoch: l.Epoch, Offset: l.Committed})
 }
