@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -75,6 +77,14 @@ func newErrandStory(o Operation) *story {
 	case Archives, Buckets:
 		s.add("archive", Entry{Kind: BackedUp, Outcome: Done, Events: slices.Clone(s.entries["stored"].Events)})
 		s.add("proof", Entry{Kind: Proved, Events: []Event{{0, 0, 11}}, Ledger: []tallylog.LedgerEntry{{To: 1}}})
+	case Matching:
+		for date, sum := range []uint64{11, 12, 13} {
+			s.add(fmt.Sprint("date ", sum), Entry{Kind: Dated, Appended: int64(date + 1), Events: []Event{{Sum: sum}}})
+		}
+		maps.DeleteFunc(s.entries, func(_ string, e *Entry) bool { return e.Kind == Handled })
+		for _, sum := range []uint64{11, 12, 13} {
+			s.add(fmt.Sprint("match ", sum), Entry{Kind: Handled, Fence: fence(0, max(sum-11, 1), 0), Outcome: Done, Events: []Event{{Sum: sum}}})
+		}
 	case Slow:
 		s.addCalm()
 	case Narrow:
@@ -151,6 +161,11 @@ func TestEachErrandsCheckPassesASoundRecordAndFailsOnADoctoredOne(t *testing.T) 
 			"a child is handled early": func(r record) { r["call a2"].Began = r["call a0"].At },
 			"a child is read early":    func(r record) { r["read"].Events = r["read"].Events[:1] },
 			"a key is in another lane": func(r record) { r["send 2"].Events[0].Lane = 3 },
+		},
+		"topics-keep-one-order": {
+			"an owner goes back a block": func(r record) { r["date 11"].Appended, r["date 12"].Appended = 2, 1 },
+			"the next owner does":        func(r record) { r["date 12"].Appended = 4 },
+			"an event is passed":         func(r record) { delete(r, "match 12") },
 		},
 		"paused-lanes-stand": {
 			"one is committed": func(r record) { r["still halted"].Group.Lanes[0].Committed = 1 },

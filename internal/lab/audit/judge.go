@@ -100,6 +100,7 @@ var errandChecks = []struct {
 	{"producers-move-safely", allOf((*judge).asExpected, (*judge).appendsHold), Relays},
 	{"only-the-lost-is-skipped", allOf((*judge).asExpected, (*judge).appendsHold, (*judge).fetchedIsStored), Rot},
 	{"spools-are-only-caches", allOf((*judge).asExpected, (*judge).appendsHold, (*judge).commitWasHandled), Spools},
+	{"topics-keep-one-order", (*judge).topicsKeepOneOrder, Matching},
 	{"lost-proofs-lapse", (*judge).asExpected, Loss},
 }
 

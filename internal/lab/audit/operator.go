@@ -56,6 +56,7 @@ const (
 	Crowding   Operation = "crowding"   // the leader is slow, and then a broker that the quorum needs
 	Bursts     Operation = "bursts"     // with full disks, those are tiny and events are large for the whole run
 	Spools     Operation = "spools"     // a topic is deleted with its backlog, and a group drains one that has been through a recovery
+	Matching   Operation = "matching"   // a group of two topics meets new workers, a split and a recovery
 	Return     Operation = "return"     // a site is cut off and comes back, and for the whole run no liar's WRITE counts
 )
 
@@ -73,7 +74,7 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Archives: asErrand(Archives, (*errand).keepArchives), Buckets: asErrand(Buckets, (*errand).spoilBuckets),
 	Gateway: asErrand(Gateway, (*errand).changeUnderKafka), Members: inCalm(asErrand(Members, (*errand).tryPowers)),
 	Relays: inCalm(asErrand(Relays, (*errand).upsetRelays)), Rot: inCalm(asErrand(Rot, (*errand).loseEveryCopy)),
-	Spools:   asErrand(Spools, (*errand).outgrowSpools),
+	Spools: asErrand(Spools, (*errand).outgrowSpools), Matching: asErrand(Matching, (*errand).matchTopics),
 	Crowding: inCalm((*run).crowdBrokers), Return: inCalm((*run).loseSite), Bursts: func(*run, context.Context) error { return nil },
 }
 
@@ -82,7 +83,7 @@ var apartFrom = map[Operation][]Operation{
 	Loss: {Recovery, Restore}, Restore: {Recovery}, Readers: {Keys, Privacy}, Holders: {Keys, Readers}, Results: {Loss, Restore},
 	Closing: {Voters, Privacy}, Archives: {Loss, Restore, Keys, Voters},
 	Buckets: {Loss, Restore, Keys, Voters, Archives}, Members: {Voters, Closing}, Relays: {Siblings, Keys}, Rot: {Backups, Restore, Holders},
-	Gateway: {Recovery, Loss, Restore, Results, Archives}, Spools: {Loss, Restore, Gateway},
+	Gateway: {Recovery, Loss, Restore, Results, Archives}, Spools: {Loss, Restore, Gateway}, Matching: {Loss, Restore, Gateway, Clocks},
 }
 
 // Operations lists them all.
@@ -245,5 +246,5 @@ func prove(ctx context.Context, client *tallylog.Client, topic string, lane int,
 
 // reached reports whether a group, which may be nil, has committed all that its topic had at some description.
 func reached(group, then *tallylog.GroupInfo) bool {
-	return group != nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool { return l.Committed < then.Lanes[l.Lane].End })
+	return group != nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool { return l.Committed < then.In(l.Topic).Lanes[l.Lane].End })
 }

@@ -86,6 +86,7 @@ const (
 	Traced      Kind = "traced"      // Inputs that the proof of the result in Events names
 	Barred      Kind = "barred"      // the members were to vote that the group pass Events
 	Divided     Kind = "divided"     // Ends of the lanes at one time
+	Dated       Kind = "dated"       // Events that the topic in Note got in blocks of the date Appended
 	Expected    Kind = "expected"    // Outcome is Done if what Note says was so
 	Led         Kind = "led"         // a liar proposed the block at Height
 	Examined    Kind = "examined"    // Status, after a wait in vain

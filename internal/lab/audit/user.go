@@ -37,6 +37,8 @@ type user struct {
 	rows func(random *rand.Rand, id string) []tallylog.Event
 	// perEvent, if set, is how long its handler takes, which then has one call at a time.
 	perEvent time.Duration
+	// topics are its group's, if that has several.
+	topics []string
 }
 
 type awaited struct {
@@ -188,7 +190,7 @@ func outcomeOf(err error) Outcome {
 
 func (u user) work(ctx context.Context) error {
 	w, err := u.client.NewWorker(tallylog.WorkerConfig{
-		Group: cmp.Or(u.topic, devnet.Group), Name: u.who, MaxCalls: int(min(u.perEvent, 1)),
+		Group: cmp.Or(u.topic, devnet.Group), Topics: u.topics, Name: u.who, MaxCalls: int(min(u.perEvent, 1)),
 		OnJoin:  func(id uint64) { u.note(Entry{Kind: Joined, Worker: id}) },
 		OnGrant: func(f tallylog.Fence) { u.note(Entry{Kind: Granted, Fence: f}) },
 		OnLoss:  func(l tallylog.Loss) { u.note(Entry{Kind: Lost, Fence: l.Fence, Note: string(l.Cause)}) },
