@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -364,5 +365,27 @@ func TestAHolderHasTheSameLanesOfEachTopic(t *testing.T) {
 		if rows := m.describe(tallytest.Group).Lanes; rows[0].Committed != 0 || rows[1].Committed != 2 || rows[0].Owner != 0 {
 			t.Errorf("the rows are %+v", rows)
 		}
+	})
+}
+
+// Only the second topic loses events, and another block takes their height.
+func TestAWorkerOfSeveralTopicsIsToldOfLostHistoryAndTheNextKeepsTheOrder(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		m := newMarket(t, 1)
+		m.send("k", orders, cancels)
+		backup, kept := recoverytest.BackUp(t, m.Cluster), slices.Clone(m.sent)
+		_, result := runWorker(t, m.Client(1), tallylog.WorkerConfig{Topics: bothTopics}, m.note)
+		m.send("k", cancels, cancels)
+		m.awaitCommits(tallytest.Group)
+		backup.Recover()
+		if err := result(); !errors.Is(err, tallylog.ErrHistoryLost) {
+			t.Fatalf("the worker ended with %v", err)
+		}
+		backup.Send(cancels, "k cancels again")
+		backup.Send(orders, "k orders again")
+		m.handled, m.client = nil, m.Client(2)
+		m.work(2, m.note)
+		m.awaitCommits(tallytest.Group)
+		m.wantByKey(append(kept, "k cancels again", "k orders again"))
 	})
 }

@@ -47,22 +47,21 @@ func (h *Horizon) Forget(broker wire.Seat) {
 
 // Through returns a height up to which the strand at some place has no events but those that l has verified.
 func (h *Horizon) Through(place int, l *Lane) uint64 {
-	usable := make([]statement, 0, usualWitnesses)
+	usable, needed := make([]statement, 0, usualWitnesses), l.witnesses
 	for broker := range h.said {
 		if s := h.usable(wire.Seat(broker), place, l); s.root != nil && s.Height > h.through[place] {
 			usable = append(usable, s)
 		}
 	}
-	if len(usable) < l.witnesses {
+	if len(usable) < needed {
 		return h.through[place]
 	}
 	slices.SortStableFunc(usable, func(a, b statement) int { return cmp.Compare(b.Height, a.Height) })
-	signed := 0
 	for _, s := range usable {
 		if !s.root.holds() {
 			continue
 		}
-		if signed++; signed == l.witnesses {
+		if needed--; needed == 0 {
 			h.through[place] = s.Height
 			break
 		}
