@@ -173,7 +173,7 @@ func Inherit(from, to string) error {
 		return err
 	}
 	defer func() { _ = dir.Close() }()
-	// A few names at a time, since a process that this one starts inherits its peak of memory.
+	// A few names at a time, since all of a machine's servers may be given a million at once.
 	for err == nil {
 		var names []string
 		names, err = dir.Readdirnames(1024)
