@@ -1,0 +1,71 @@
+# A week of history
+
+A day at 400,000 events/s leaves about 138,000 chapters, and a week a million. Every earlier figure came from a cluster that was a minute old. A first trial added that many names, with no files, to one walk. The p99 of four brokers at 2,000 events/s rose from 25 ms to 180 for a day, and to 932 for a week.
+
+## A past for the lab
+
+| Option | Outcome |
+|---|---|
+| Run a cluster until it has the chapters | Hours, even with a checkpoint in every block |
+| Write the files by hand | Quick, but a second writer of each format, and no state that fits them |
+| **Drive the real state machine and storage, once for all members** | Chosen. A day takes 42 s and 1.8 GB on three cores, and a week 7.5 minutes and 13 GB |
+
+The cluster is founded with `checkpoint_bytes = 1`, so each block ends a chapter, and its last blocks vote the setting back. The old events are in a topic of four lanes, since a chapter lists each lane that has had an event, and 512 would take 24 GB for a week. Members share chapters and places by hard links. Segments are copied, since they are written again.
+
+These chapters have 1 KB, where real ones have 14 MB, and the past has a dozen segments, where a store's week has 40,000. So the lab shows what follows the number of chapters, and not what follows their bytes.
+
+## What grew
+
+| Cost | When | Now |
+|---|---|---|
+| The search for gaps visited every chapter | Ten times a second on execution's loop, for each status, and for each gap that was filled | It goes by runs |
+| Each new chapter copied four lists of all chapters | At each checkpoint, and for each chapter of a refill | One path of a tree |
+| A store walked the chapters that its voter had named, and a voter the extracts that it had yet to check | Each tick | Sets that are cut at their ends |
+| Each file was opened and synced, the folder was listed five times, and names were parsed by `fmt` | At a start | One listing, and from 4,096 files on, one `syncfs` |
+| The census had a map for each chapter, and a broker's read each chapter's table for its sizes | For hours after a start | One map with no pointers. A broker's places have the sizes, which retention already counted |
+| Every segment was copied and visited twice, under the lock that appends need | Each tick | Trim sees only those that no chapter keeps. The weighing for compaction rests a tick for each 512, and holds no lock |
+| Each released segment moved the whole list, and each append summed those released | At expiry | The shorter side moves, and the sum is kept |
+| A backup listed its folder for every four files that it removed | At its end | It counts them in memory |
+| Every chapter was read to tell which loose bundles had been ordered | After a recovery | From the newest, until each stream has passed its lowest bundle |
+| Each step of a search by time hashed a piece of 1 MiB, for each lane | `topic cut` | Checked pieces are cached |
+
+**The sets of chapters** are B-trees whose versions share nodes. Each node knows whether its keys follow each other, and a digest of them. So "how far down do the places match the chapters" is a binary search over sums. Two other designs were weighed, and not built. Sums that are kept up as things change need hooks under three locks, and one missed hook calls a damaged history whole. Slices with spare room at both ends stay quadratic in a refill, which inserts near the front. The digest is there because places of a history that a recovery gave up can span the same heights.
+
+**Old indexes are not merged.** A million names cost a start about 2 s of one core and 200 MB, so the number of files is not the limit.
+
+## Figures
+
+Four members with two stores each, and all clients, shared three cores of a busy machine, with their files in memory. The load was 2,000 events/s for 18 s. Each figure is one run.
+
+| History | p99 before, ms | After | Start until it votes, before | After | Peak memory of a member's three servers |
+|---|---|---|---|---|---|
+| None | 90 | 79, 118 | | | 0.5 GB |
+| A day | 799 | 92, and 110 once the stores had answered | 9 s | 2 s | 1.0 to 1.1 GB |
+| A week | WEEKOLD | 111, 137, 163 | WEEKSTART | 7, 7, 11 s | 1.4 to 1.5 GB |
+
+All twelve servers started at once, so each had a quarter of a core. With a week, a broker held 0.4 GB and a store 0.35. The tree alone brought a day's p99 to 192 ms, and asking the stores in bulk did the rest. The changes to segments and to the census were not timed.
+
+A day is within the spread of a new cluster. A week is not: in all three runs the stores were still being asked, and each took 0.17 of a core where a new one takes 0.12. About half of that was the scrub, which goes through tiny chapters at its least pace.
+
+OPS
+
+`topic cut` over 512 lanes, among 2 million events in chapters of 45 MB, took 11.0, 9.0 and 8.6 s. On the same folders it now takes 0.23, 0.22 and 0.29 s, with the same answer.
+
+A wrong guess: the report's memory for "the busiest broker" tripled, and was put down to a peak that it inherited from the lab. That figure includes the member's stores.
+
+## Asking the stores
+
+A voter keeps only in memory that its stores have a chapter. So after its start, or a store's, it asks about each again, and until then counts it as missing. That read each chapter's table and searched all gaps, one chapter at a time. It now reads only summaries, asks about 32 at once, and rests three times as long while events come. On those three cores, each member got through 3,000 chapters a second when idle, and 1,000 under load.
+
+At first it did so from nine chapters on. That moved the timing of `TestExtractsAreMadeWhileStoresAreWipedRolledBackAndDrained`, so that one store made two segments of 8 MiB and passed the test's bound, though nothing had leaked. It now takes a full step of 32, and the test is unchanged.
+
+**This still follows the history,** and `safe-to-stop` waits for it. One call for a range of chapters would save about half, since the rest is reading files. To end it, a store would keep a digest of its places in its restart file, and the voter the digest that it expects. That must hold across a crash between the two files, and a restore over the same names. It was not built.
+
+## What else still follows the history
+
+- **A Kafka look-up by time** goes by producers' timestamps, so a gateway's first one reads all that comes before its answer. To start from the time of appending would skip an event that is stamped ahead. Brokers could bound the search if execution kept each topic's greatest lead of a timestamp over block time, for a few stretches of history. Manifests have no timestamps, so that takes a new format between stores and voters, and new rules.
+- **A backup** reads all of itself back at each run, and **a copied or restored folder** is read whole before its broker starts. Both are promises.
+- After a recovery, a loose bundle of a stream that never had one ordered still has every chapter's table read, beside other work.
+- Each checkpoint lists every segment, in about 8 bytes.
+
+`TestNoRegularWorkGrowsWithHistory` calls every method of a folder that takes no argument, and those that loops call with some. It counts the chapters looked at, the bytes allocated and the files opened, for 200 and for 2,400 chapters.
