@@ -79,6 +79,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [seals](decisions/seals.md) | Running hashes cover heights, and seals are numbered trees |
 | [lost-data](decisions/lost-data.md) | Members vote a payload lost, and its digest stands for it |
 | [reading-history](decisions/reading-history.md) | The scrub follows the writes |
+| [age](decisions/age.md) | Sets of chapters sum their parts, so no regular work walks the history |
 | [archive](decisions/archive.md) | An archive keeps each topic's sealed steps under one attested head |
 | [buckets](decisions/buckets.md) | A bucket is a folder, or S3 with keys from settings alone |
 | [archives-in-the-cluster](decisions/archives-in-the-cluster.md) | Retention waits for archives' claims, and brokers serve from them |

@@ -41,13 +41,13 @@ Four members with two stores each, and all clients, shared three cores of a busy
 |---|---|---|---|---|---|
 | None | 90 | 79, 118 | | | 0.5 GB |
 | A day | 799 | 92, and 110 once the stores had answered | 9 s | 2 s | 1.0 to 1.1 GB |
-| A week | WEEKOLD | 111, 137, 163 | WEEKSTART | 7, 7, 11 s | 1.4 to 1.5 GB |
+| A week | Nothing was acknowledged | 111, 137, 163 | 80 s | 7, 7, 11 s | 1.4 to 1.5 GB, and 8.9 before |
 
 All twelve servers started at once, so each had a quarter of a core. With a week, a broker held 0.4 GB and a store 0.35. The tree alone brought a day's p99 to 192 ms, and asking the stores in bulk did the rest. The changes to segments and to the census were not timed.
 
 A day is within the spread of a new cluster. A week is not: in all three runs the stores were still being asked, and each took 0.17 of a core where a new one takes 0.12. About half of that was the scrub, which goes through tiny chapters at its least pace.
 
-OPS
+With a day, and 300 events/s beside them, a wiped member refilled 115 chapters a second, a first backup fetched 80, and expiry removed 40, which is its set pace. None was run to its end. The first two are round trips for each chapter, which a real one's bytes far outweigh. A cut at 20 hours back took 0.3 s.
 
 `topic cut` over 512 lanes, among 2 million events in chapters of 45 MB, took 11.0, 9.0 and 8.6 s. On the same folders it now takes 0.23, 0.22 and 0.29 s, with the same answer.
 
