@@ -38,6 +38,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [delivery-costs](decisions/delivery-costs.md) | A worker checks only the signatures that an event rests on, and keeps one copy |
 | [many-producers](decisions/many-producers.md) | The budget of batches grows for a crowd |
 | [voter-ceiling](decisions/voter-ceiling.md) | The voter keeps every lane's chain, in flat rows |
+| [room-in-the-voter](decisions/room-in-the-voter.md) | The voter drops its passes over all streams, and the window stays |
 | [full-size](decisions/full-size.md) | Stores shorten the gap between blocks, and a waiting broker holds only floods |
 | [standing-orders](decisions/standing-orders.md) | Peers forward a stream that its relay withholds |
 | [choosing-relays](decisions/choosing-relays.md) | A member's relays compare their times |
