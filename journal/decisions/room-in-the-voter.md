@@ -66,6 +66,8 @@ Producers' questions about relays also share one list of streams for each block.
 
 It was worse each time, and once left 868 events unacknowledged at the end. It also lost more cores each time, so the runs decide nothing. But a block waits for every piece that a stopped processor has begun, and that build spread more pieces, so I suspect the tree. On four full cores, with four voters, its voters cost more in 9 pairs of 11, by up to 73%, and stores, which had not changed, did about the same. Profiles of two of those pairs had the same totals.
 
+A later run of `worst.toml` at full size had that build, among other changes, and collapsed with 131 cores stolen. Its voters used 2.1 to 3.0 cores. Their profiles are of another part of the day than those above, so the shares compare only roughly. Homes' blocks went from 5.8% to 2.0, the intake's work after writes from 1.5 to 0.6, and the index from 3.3 to 2.1. Snapshots stayed at 2.5 to 2.7. Handshakes took 11%, and repair's search for what chapters lack took 6.
+
 ## What did not pay
 
 | Idea | Result |
