@@ -54,6 +54,9 @@ func (a *Author) Requests() map[string]func() *wire.Request {
 		"open_stream": func() *wire.Request {
 			return &wire.Request{Op: &wire.Request_OpenStream{OpenStream: &wire.OpenStream{Address: "nowhere:1", Key: a.Peer.Key[:], Embedded: true}}}
 		},
+		"retire_relay": func() *wire.Request { // which is looked for among all relays, open and silent
+			return &wire.Request{Op: &wire.Request_RetireRelay{RetireRelay: []byte("nowhere:1")}}
+		},
 		"open_producer": func() *wire.Request {
 			return &wire.Request{Op: &wire.Request_OpenProducer{OpenProducer: &wire.OpenProducer{Name: a.name()}}}
 		},
