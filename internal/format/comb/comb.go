@@ -48,24 +48,14 @@ type Claim struct {
 	Message, Signature []byte
 }
 
-// scratch is what a check writes. On the stack of a connection's reader it would make that grow, and be out of the processor's cache each time.
-type scratch struct {
-	sums          [16]point
-	ofBase, ofKey terms
-}
-
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
-
 // Confirm reports whether all the claims are confirmed. They share one inversion, and nothing is left to chance.
 func Confirm(claims []Claim) bool {
-	room := scratches.Get().(*scratch)
-	defer scratches.Put(room)
-	sums := &room.sums
+	var sums [16]point
 	for len(claims) > 0 {
 		some := claims[:min(len(claims), len(sums))]
 		claims = claims[len(some):]
 		for i, c := range some {
-			if !c.sum(&sums[i], &room.ofBase, &room.ofKey) {
+			if !c.sum(&sums[i]) {
 				return false
 			}
 		}
@@ -80,7 +70,7 @@ func Confirm(claims []Claim) bool {
 }
 
 // sum finds the point that the signature's first half should encode. It returns false for a malformed one.
-func (c Claim) sum(into *point, ofBase, ofKey *terms) bool {
+func (c Claim) sum(into *point) bool {
 	if len(c.Signature) != ed25519.SignatureSize || !scalar.ScMinimalVartime(c.Signature[32:]) {
 		return false
 	}
@@ -89,8 +79,9 @@ func (c Claim) sum(into *point, ofBase, ofKey *terms) bool {
 	var s, challenge scalar.Scalar
 	_, _ = s.SetBits(c.Signature[32:])
 	_, _ = challenge.SetBytesModOrderWide(digest[:])
-	base().choose(&s, ofBase)
-	c.Key.table.choose(&challenge, ofKey)
+	var ofBase, ofKey terms
+	base().choose(&s, &ofBase)
+	c.Key.table.choose(&challenge, &ofKey)
 	*into = neutral
 	for round := keyShape.rounds - 1; ; round-- {
 		ofBase.addRound(into, baseShape, round, false)
