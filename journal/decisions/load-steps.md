@@ -72,6 +72,8 @@ These pairs ran `clearing.toml` at 200,000/s on one machine, whose host was busy
 
 Some of the stolen time may be the host's own work on those faults, so the rows cannot be told from luck.
 
+**A store now touches 1 GiB,** since it also keeps what its siblings push to it. At 400,000/s on separate machines, six stores grew from about 530 MB to between 920 and 1,120, most of it in the load's third to sixth seconds. The two that grew fastest used 1.4 to 1.7 cores then, and about 1.1 afterwards. Copying into new buffers took 6% of stores' time in that run's profile, which looked like a case for pools of buffers. On one machine the same copy took 7% of brokers' time in a first run of 10 s, and 0.6% in a run of 20 s on memory that had been used before. So it was the faults, and pools would save only the clearing and some collections, about 2%. The larger heap has not been timed.
+
 ## The tail at 200,000/s is the one disk's
 
 Seven brokers write 1.5 GB/s to one virtual disk, which a plain probe had filled at 1.3 to 2.0. In eight runs it was 95 to 100% busy. A bundle waited 15 to 74 ms for its sync, against 3.4 at half the rate, and agreement, whose votes share the disk, took 17 to 49 ms against 4.6. A broker writes 1.09 bytes for each byte of bundles and reads 0.12, so there is little to save. The goals of 150 ms, and of 250 for the step, are missed there.

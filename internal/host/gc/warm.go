@@ -8,9 +8,10 @@ import (
 	"time"
 )
 
-// These heaps carry about 100 MB of events a second without growing.
+// These heaps carry about 100 MB of events a second without growing. A store also keeps what its siblings push to it.
 const (
 	ServerHeap = 512 << 20
+	StoreHeap  = 2 * ServerHeap
 	RelayHeap  = floor
 )
 

@@ -24,7 +24,7 @@ votes. It gets no traffic until the cluster lists its address: see "tallylog mem
 	cmd.AddCommand(a.storeSafeToStop())
 	tie := addTiedFlag(cmd)
 	withSettings(a, cmd, "store", config.LoadStore, func(ctx context.Context, cfg *config.Store) error {
-		prepareHeap(ctx, cfg.Advertise, gc.ServerHeap)
+		prepareHeap(ctx, cfg.Advertise, gc.StoreHeap)
 		go gc.CalmMonitor(ctx)
 		return runServer(tie(ctx), a, server.RunStore, cfg, cfg.AuditLog)
 	})
