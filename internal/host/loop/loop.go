@@ -49,25 +49,26 @@ func Every(l Loop, period time.Duration, f func()) Timer {
 	t := &ticker{}
 	var tick func()
 	tick = func() {
-		t.next = l.After(inStep(l, period), tick)
+		t.next = inStep(l, period, tick)
 		f()
 	}
 	t.next = l.After(period, tick)
 	return t
 }
 
-// inStep returns a wait within an eighth of the period, which draws the ticks of a loop and its forks to the
+// inStep waits for the period, give or take an eighth, which draws the ticks of a loop and its forks to the
 // same instants. One wake-up then serves them all.
-func inStep(l Loop, period time.Duration) time.Duration {
+func inStep(l Loop, period time.Duration, tick func()) Timer {
 	s, ok := l.(*System)
 	if !ok {
-		return period
+		return l.After(period, tick)
 	}
-	late := time.Since(s.began) % period
+	age := time.Since(s.began)
+	late := age % period
 	if late <= period/8 {
-		return period - late
+		return s.atAge(age-late+period, tick)
 	}
-	return period + min(period-late, period/8)
+	return s.After(period+min(period-late, period/8), tick)
 }
 
 type ticker struct{ next Timer }

@@ -20,8 +20,9 @@ type System struct {
 	stopped  atomic.Bool
 	running  sync.WaitGroup // one until Stop, one for the driver, and one for each call of Go
 	crew     crew
-	resume   func()       // drives it for as long as it has work
-	choresAt atomic.Int64 // the age of the loop at which its chores are overdue, or zero if it has none
+	resume   func()                           // drives it for as long as it has work
+	choresAt atomic.Int64                     // the age of the loop at which its chores are overdue, or zero if it has none
+	shared   map[time.Duration][]*systemTimer // by the age at which they fire
 
 	mu           sync.Mutex
 	driven       bool // a goroutine is running its functions, or is about to
@@ -38,7 +39,7 @@ func New() *System { return newSystem(&measure.Set{}) }
 func newSystem(measures *measure.Set) *System {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // documented never to fail
-	s := &System{began: time.Now(), rand: rand.New(rand.NewChaCha8(seed)), measures: measures}
+	s := &System{began: time.Now(), rand: rand.New(rand.NewChaCha8(seed)), measures: measures, shared: map[time.Duration][]*systemTimer{}}
 	s.resume = func() { s.drive(false) }
 	s.lazyTimer = time.AfterFunc(lazyWait, func() { s.Post(func() {}) })
 	s.lazyTimer.Stop()
@@ -99,6 +100,22 @@ func (s *System) Post(f func()) {
 func (s *System) After(d time.Duration, f func()) Timer {
 	t := &systemTimer{f: f}
 	t.timer = time.AfterFunc(d, func() { s.Post(t.fire) })
+	return t
+}
+
+// atAge is After for the loop itself to call. Calls for one instant share a timer, since each that fires starts a goroutine.
+func (s *System) atAge(age time.Duration, f func()) Timer {
+	if s.shared[age] == nil {
+		s.After(age-time.Since(s.began), func() {
+			due := s.shared[age]
+			delete(s.shared, age)
+			for _, t := range due {
+				s.enqueue(t.fire)
+			}
+		})
+	}
+	t := &systemTimer{f: f}
+	s.shared[age] = append(s.shared[age], t)
 	return t
 }
 
@@ -173,8 +190,8 @@ func (s *System) children() []*System {
 }
 
 type systemTimer struct {
-	timer *time.Timer
-	f     func() // nil once stopped, since the call may be queued by then
+	timer *time.Timer // nil if it shares one
+	f     func()      // nil once stopped, since the call may be queued by then
 }
 
 func (t *systemTimer) fire() {
@@ -184,6 +201,7 @@ func (t *systemTimer) fire() {
 }
 
 func (t *systemTimer) Stop() {
-	t.f = nil
-	t.timer.Stop()
+	if t.f = nil; t.timer != nil {
+		t.timer.Stop()
+	}
 }

@@ -65,6 +65,30 @@ func TestTickersOfALoopAndItsForksComeToTickTogether(t *testing.T) {
 	})
 }
 
+func TestTickersThatShareAnInstantStopOneByOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := loop.New()
+		var ticks [3]int
+		var tickers [3]loop.Timer
+		l.Post(func() {
+			for i := range tickers {
+				tickers[i] = loop.Every(l, time.Second, func() {
+					if ticks[i]++; i == 0 && ticks[i] == 3 {
+						tickers[0].Stop()
+					} else if i == 2 && ticks[i] == 5 {
+						l.After(time.Second/2, tickers[1].Stop)
+					}
+				})
+			}
+		})
+		time.Sleep(7500 * time.Millisecond)
+		l.Stop()
+		if l.Wait(); ticks != [3]int{3, 5, 7} {
+			t.Errorf("they ticked %v times", ticks)
+		}
+	})
+}
+
 // A time from time.Now steps with the calendar in all but Sub and comparisons.
 func TestNowReadsOnlyTheMonotonicClock(t *testing.T) {
 	l := loop.New()
