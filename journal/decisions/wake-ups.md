@@ -141,3 +141,37 @@ The rest is spread thinly: 18% in the scheduler, 14% in writes, 9% in checking r
 | Skip the read that finds a socket empty, by staying within one poll and asking the kernel what is left | All reads are 5% of a relay, and a reset that came with the last bytes would be missed |
 | Gather results for longer | By estimate 8% of a producer, for acknowledgements that come 5 ms later |
 | Seal a bundle's seven copies on one thread | It saves wake-ups, but the last copy would leave half a millisecond later |
+
+## Stray wake-ups
+
+A build that counted frames by channel, and timers and posts by their caller, showed where wake-ups come from. These are frames a second, before [one beat](beats.md) joined batches, bundles and blocks:
+
+| | `clearing.toml` at 100,000/s | `with-stores.toml` |
+|---|---|---|
+| Deliveries, statuses and vouchers | 27,200 | 11,000 |
+| Credit and receipts | 1,600 | 400 |
+| Batches, and their results | 10,600 | 2,700 |
+| Bundles, and their results | 7,200 | 7,900 |
+| The same between stores and voters, with word of each sync | | 14,300 |
+| Pushes, and blocks to homes | | 3,800 |
+| Agreement | 3,500 | 9,300 |
+| Requests, and their results | 5,800 | 1,200 |
+| Heartbeats, and their answers | 4,700 | 700 |
+
+Hardly any two frames shared a write. Besides [those of commits](commit-costs.md), these were needless:
+
+| Wake-up | Change |
+|---|---|
+| A store passed each of its voter's answers to a relay from off the loop, which woke a thread to write it | The reader drives the loop, and writes it itself. That is 3,900 wake-ups a second with stores |
+| A lazy post's timer fired after the loop had run the post already, up to 20 times a second on each loop | A turn calls it off |
+| Each of a worker's 21 links had a timer, and each timer that fires starts a goroutine | Ticks of one instant share a timer |
+| Reading a frame allocated twice, to pass TLS as an interface | It passes a pointer |
+
+None was timed by itself, since each is well under the 4% by which like runs differ. These were left:
+
+| Idea | Why not |
+|---|---|
+| Threads of our own that wait in `epoll`, and run readers as coroutines | Go wakes no second thread for one ready socket, as I had thought that it did. It does so for timers and for several sockets. The rest would be about 3% with stores, by estimate, for a second poller |
+| Keep the segment of bundles open between writes | About 1% with stores. Opening it each time is also how a server finds that its folder was removed |
+| Write large frames on goroutines that are used again | Growing stacks is 0.2% of servers' time |
+| Count a commit as a heartbeat | About 1%, but a lease would then wait for a block |
