@@ -28,6 +28,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [beats](decisions/beats.md) | Steady producers keep to their relay's beat |
 | [block-costs](decisions/block-costs.md) | Reports go to the leader alone, and the pace follows the workers |
 | [wake-ups](decisions/wake-ups.md) | A reader drives an idle loop itself |
+| [commit-costs](decisions/commit-costs.md) | A commit stays a request, and workers send theirs at common instants |
 | [signature-tables](decisions/signature-tables.md) | Keys that sign often get tables |
 | [compression](decisions/compression.md) | Producers pack each value with a voted dictionary |
 | [slow-workers](decisions/slow-workers.md) | Workers state their speeds, and lanes move by load |
