@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
@@ -27,6 +29,7 @@ type market struct {
 	client   *tallylog.Client
 	producer *tallylog.Producer
 	sent     []string
+	archive  string // a folder
 
 	mu      sync.Mutex
 	handled []string
@@ -37,9 +40,11 @@ func everyones(name string, lanes uint32) tallylog.TopicConfig {
 }
 
 func newMarket(t *testing.T, lanes uint32) *market {
-	m := &market{t: t, Cluster: madeup.Cluster(t, tallytest.Config{
-		Topics: []tallylog.TopicConfig{everyones(cancels, lanes), everyones(orders, lanes), everyones("results", 1)},
-		Groups: []tallylog.GroupConfig{{Name: tallytest.Group, Topics: bothTopics, Members: []string{"*"}}},
+	archive := t.TempDir()
+	m := &market{t: t, archive: archive, Cluster: madeup.Cluster(t, tallytest.Config{
+		Archive: archive,
+		Topics:  []tallylog.TopicConfig{everyones(cancels, lanes), everyones(orders, lanes), everyones("results", 1)},
+		Groups:  []tallylog.GroupConfig{{Name: tallytest.Group, Topics: bothTopics, Members: []string{"*"}}},
 	})}
 	var err error
 	m.client = m.Client(0)
@@ -387,5 +392,65 @@ func TestAWorkerOfSeveralTopicsIsToldOfLostHistoryAndTheNextKeepsTheOrder(t *tes
 		m.work(2, m.note)
 		m.awaitCommits(tallytest.Group)
 		m.wantByKey(append(kept, "k cancels again", "k orders again"))
+	})
+}
+
+func TestOneTopicsArchiveProvesItsCommitsAndFeedsANewGroupInOrder(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		m := newMarket(t, 1)
+		r := newArchiveRig(t, m.client)
+		r.dir = m.archive
+		must(t, m.propose(tallylog.UpdateTopic(cancels, func(c *tallylog.TopicConfig) { c.Archives = []string{"bank-0"} })))
+		r.keepRunning(m.client)
+		m.trade(5)
+		leave := m.work(1, m.note)
+		m.awaitCommits(tallytest.Group)
+		leave()
+		want := m.proven(cancels, 3)
+		must(t, m.propose(tallylog.DeleteGroup(tallytest.Group), tallylog.UpdateTopic(cancels, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = 8 * time.Second })))
+		time.Sleep(90 * time.Second)
+		if kept, err := collect(m.client.Read(t.Context(), tallylog.Span{Topic: cancels, UntilEnd: true})); err != nil || len(kept) > 0 {
+			t.Fatalf("%d events are still kept: %v", len(kept), err)
+		}
+		proof, err := r.open().Prove(t.Context(), cancels, 0, 3)
+		must(t, err)
+		if got, err := tallylog.Verify(r.file, proof); err != nil || !reflect.DeepEqual(got.Event.Commits, want.Commits) {
+			t.Errorf("the archive proves %+v with %v, and the brokers proved %+v", got, err, want)
+		}
+
+		must(t, m.propose(tallylog.CreateGroup(tallylog.GroupConfig{Name: tallytest.Group, Topics: bothTopics, Members: []string{"*"}}, []uint64{0, 0})))
+		m.handled = nil
+		m.work(2, m.note)
+		m.trade(1)
+		m.awaitCommits(tallytest.Group)
+		if m.wantByKey(m.sent); !slices.Equal(m.handled, m.sent) {
+			t.Errorf("it handled %q", m.handled)
+		}
+	})
+}
+
+func TestALaneOfSeveralTopicsWaitsAtAnEventWithNoHeightAndSaysWhy(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		c := foundedWith(t, identity.FourthRules)
+		sendTransfers(t, c, 1)
+		upgrade(t, c)
+		lanes, err := c.DescribeTopic(t.Context(), tallytest.Topic)
+		must(t, err)
+		group := tallylog.GroupConfig{Name: "matching", Topics: []string{tallytest.Topic, cancels}, Members: []string{"*"}}
+		must(t, errorOf(c.Admin().Propose(t.Context(), "", tallylog.CreateTopic(everyones(cancels, uint32(len(lanes)))), tallylog.CreateGroup(group, nil))))
+		w, err := c.NewWorker(tallylog.WorkerConfig{Group: group.Name, Topics: group.Topics}, func(_ context.Context, b tallylog.Batch) error {
+			t.Errorf("it was given %+v", b.Fence)
+			return nil
+		})
+		must(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		var running sync.WaitGroup
+		running.Go(func() { _ = w.Run(ctx) })
+		defer running.Wait()
+		time.Sleep(3 * time.Second)
+		if info, err := c.DescribeGroup(ctx, group.Name); err != nil || !slices.ContainsFunc(info.Lanes, func(l tallylog.GroupLane) bool { return strings.Contains(l.Trouble, "before version 5") }) {
+			t.Errorf("the group is %+v, with %v", info, err)
+		}
 	})
 }
