@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -41,7 +42,11 @@ func (s *script) joinAs(author *identity.Credential, join *wire.Join) uint64 {
 
 func (s *script) join(member wire.MemberID, name string, h habit) *worker {
 	w := &worker{credential: s.as(member, identity.Worker), group: name, habit: h, committed: map[[2]uint64]uint64{}}
-	w.id = s.joinAs(w.credential, &wire.Join{Group: name, Name: "worker"})
+	join := &wire.Join{Group: name, Name: "worker"}
+	if topics := lane.TopicsOf(s.State.Cluster().Group(name)); topics.Several() {
+		join.Topic, join.MoreTopics = topics.Wire()
+	}
+	w.id = s.joinAs(w.credential, join)
 	s.workers = append(s.workers, w)
 	return w
 }
@@ -70,8 +75,8 @@ func (s *script) grants(w *worker) []*wire.Grant {
 	return nil
 }
 
-func (s *script) end(w *worker, number uint32) uint64 {
-	head, _ := s.last.Lanes.Head(lane.ID{Topic: wire.TopicID(s.State.Cluster().Group(w.group).GetTopic()), Number: number})
+func (s *script) end(w *worker, strand uint32) uint64 {
+	head, _ := s.last.Lanes.Head(lane.ID{Topic: lane.TopicsOf(s.State.Cluster().Group(w.group))[lane.PlaceOf(strand)], Number: lane.NumberOf(strand)})
 	return head.End
 }
 
@@ -207,6 +212,49 @@ func (s *script) shirking() {
 	}
 	s.work(16, 0, 0, 0, 0, 9, 9, 9, 9)
 	s.vote(func(c *wire.Cluster) { c.Groups = c.Groups[:1] })
+}
+
+// matching has a group of two topics move lanes, stall in one of them, fail a commit and be split.
+func (s *script) matching() {
+	const name = "matching"
+	var topics lane.Topics
+	s.vote(func(c *wire.Cluster) {
+		for _, topic := range []string{"orders", "cancellations"} {
+			topics = append(topics, wire.TopicID(len(c.Topics)+1))
+			c.Topics = append(c.Topics, &wire.Topic{Id: uint32(len(c.Topics) + 1), Name: topic, Lanes: 2, Writers: []uint32{0}, Readers: []uint32{0, 1, 2}})
+		}
+		g := &wire.Group{Name: name, Members: []uint32{0, 1, 2}, StallAge: int64(2 * time.Second)}
+		g.Topic, g.MoreTopics = topics.Wire()
+		c.Groups = append(c.Groups, g)
+	})
+	trade := func(blocks int) {
+		for range blocks {
+			id := lane.ID{Topic: topics[s.random.IntN(2)], Number: s.random.Uint32N(2)}
+			s.work(1)
+			s.run(s.Bundles([]*batch.Batch{s.feeder.Next(lane.Fields{Lane: id})}))
+		}
+	}
+	s.joinAs(s.as(2, identity.Worker), &wire.Join{Group: name})
+	first := s.join(0, name, diligent)
+	trade(6)
+	grant := s.grants(first)[0]
+	s.ask(s.commit(first, &wire.Commit{Lanes: []*wire.LaneCommit{
+		{Epoch: grant.Epoch, Offset: s.end(first, 0), Release: true}, {Lane: lane.Strand(1, 0), Epoch: grant.Epoch, Offset: 999},
+	}}))
+	s.join(1, name, diligent)
+	trade(4)
+	first.habit = stalling
+	trade(20)
+	s.vote(func(c *wire.Cluster) {
+		for _, topic := range topics {
+			must(c, identity.Split(c, c.Topics[topic-1], 4))
+		}
+	})
+	s.describeGroup(0, name)
+	first.habit = diligent
+	s.work(6)
+	s.describeGroup(0, name)
+	s.vote(func(c *wire.Cluster) { c.Groups = c.Groups[:len(c.Groups)-1] })
 }
 
 func (s *script) badGroupRequests() {

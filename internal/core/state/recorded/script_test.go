@@ -57,6 +57,7 @@ func (s *script) play() {
 	s.groups()
 	s.governance()
 	s.retention()
+	s.matching()
 	for range 4100 { // enough for a checkpoint with no bytes and no time
 		s.Execute(nil)
 	}
