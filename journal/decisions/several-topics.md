@@ -44,3 +44,26 @@ A group's strands are at most 4,096 in all, as a topic's lanes are. So every bou
 7. **No old program skips a topic.** A recipe that keeps one offset for each lane would take the second topic's events for repeats. So a join must name all the topics.
 
 An event that is voted lost has no height. It goes straight after the one before it in its strand, which is the same place for every owner. An event from before the fifth rules has none either, and its lane waits, and says why.
+
+## What it gives up
+
+- **Calls stay small.** A call has one topic's events, and two busy topics alternate in every block. So a backlog is handled a block at a time, and a handler with a high cost for each call catches up slowly. A batch of mixed topics would mend that, but it could not have one fence.
+- **A lane needs the next event of every topic in memory.** With large events, lanes could each hold a loan for one topic and wait for another's. So a lane that cannot go on gives its large events back, and remembers only their heights.
+- **Commits are shared.** One signed commit covers all topics, and each topic's archive keeps it whole. A reader of one archive thus learns the others' offsets and reasons for rejection.
+
+## Cost
+
+On four shared cores, with four brokers, 14 lanes, 8 workers and 11,000 events/s, which is the main job's load for each lane:
+
+| Topics | Blocks a second | µs of CPU an event | Of which clients | p50 / p99, ms |
+|---|---|---|---|---|
+| One | 59 and 47 | 252 and 239 | 49 and 48 | 60 / 95 and 63 / 133 |
+| Two | 60 and 30 | 240 and 206 | 52 and 45 | 60 / 147 and 90 / 156 |
+
+The number of blocks follows how busy the machine is, and decides the cost, so only the first runs compare. They show no more CPU in all, 6% more at clients, and a worse tail. With 128 lanes at 5,000 to 10,000 events/s, most parts have one event. Two topics then sent clients 6 to 15% more bytes and had fewer blocks, so that p50 was 44 to 61 ms against 22 to 37. One topic of 256 lanes did much the same. `scenarios/two-topics.toml` is the main job, and has not been run at its full rate.
+
+For a group of one topic, the benchmarks of a review, a move, a snapshot and a frame stayed within their noise of a fifth, and a frame has as many allocations as before.
+
+## How it is checked
+
+The simulator knows every event's height, and judges the whole order. The lab and the audit see only dates, which two blocks can share, so they leave ties alone. Few seeds have a liar that signs false ends: none of 85 caught a worker that believed one source. So that planted bug has a test of its own, in which each broker lies in turn.
