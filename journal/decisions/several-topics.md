@@ -48,7 +48,7 @@ An event that is voted lost has no height. It goes straight after the one before
 ## What it gives up
 
 - **Calls stay small.** A call has one topic's events, and two busy topics alternate in every block. So a backlog is handled a block at a time, and a handler with a high cost for each call catches up slowly. A batch of mixed topics would mend that, but it could not have one fence.
-- **A lane needs the next event of every topic in memory.** With large events, lanes could each hold a loan for one topic and wait for another's. So a lane that cannot go on gives its large events back, and remembers only their heights.
+- **A lane needs the next event of every topic in memory.** With large events, lanes could each hold a loan for one topic and wait for another's. So a lane that cannot go on gives up its slot. If there is no other room, it drops its large events too, and remembers only their heights.
 - **Commits are shared.** One signed commit covers all topics, and each topic's archive keeps it whole. A reader of one archive thus learns the others' offsets and reasons for rejection.
 
 ## Cost
