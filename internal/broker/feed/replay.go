@@ -181,7 +181,9 @@ func (r *replay) fetch(stretches []payloads.Stretch) bool {
 			first, r.fetching = shift(r.fetching)
 			first.deal()
 		}
-		r.consumer.flush()
+		if len(r.consumer.due) > 0 {
+			r.consumer.flush()
+		}
 		r.advance()
 	})
 	return true

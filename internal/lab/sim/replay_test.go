@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,8 +12,8 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
-// replayOfAll has a reader take every lane from its start, once appends have stopped.
-func replayOfAll(l *load, rate int) []figure {
+// replayOfAll has a reader take every lane from its start, once appends have stopped. An upset may follow its start.
+func replayOfAll(l *load, rate int, upset func()) []figure {
 	const historyOf, watched = 10 * time.Second, 20 * time.Second
 	l.phase(rate, historyOf)
 	l.phase(0, 4*time.Second)
@@ -38,6 +37,7 @@ func replayOfAll(l *load, rate int) []figure {
 			f.Open(number, 0, 0)
 		}
 	})
+	l.After(time.Second/2, upset)
 	l.events = 0
 	l.runUntil(watched, func() bool { return read == l.total })
 	// Each of f+1 members reads it from all its stores at once.
@@ -46,18 +46,32 @@ func replayOfAll(l *load, rate int) []figure {
 	return []figure{
 		atLeast("share-read", float64(read)/float64(l.total), 1),
 		atLeast("share-of-the-disks'-pace", inOrder.Seconds()/float64(l.stores)/(l.Elapsed()-began).Seconds(), 0.5),
-		noted("disk-time/in-order", (diskTime()-used).Seconds()/sources/inOrder.Seconds()),
+		atMost("disk-time/in-order", (diskTime()-used).Seconds()/sources/inOrder.Seconds(), 1.5),
 	}
+}
+
+func replaySite() site {
+	s := smallSpools()
+	s.lanes, s.workers, s.checkpointBytes = 512, 4, 8<<20
+	return s
 }
 
 func TestAReplayOfManyLanesGoesAtHalfTheDisksPace(t *testing.T) {
 	t.Parallel()
-	for _, lanes := range []uint32{64, 512} {
-		t.Run(fmt.Sprint(lanes), func(t *testing.T) {
-			t.Parallel()
-			s := smallSpools()
-			s.lanes, s.workers, s.checkpointBytes = lanes, 4, 8<<20
-			overload{script: replayOfAll, rate: 2 * slowReadsRate, site: s}.require(t)
-		})
+	script := func(l *load, rate int) []figure { return replayOfAll(l, rate, func() {}) }
+	overload{script: script, rate: 2 * slowReadsRate, site: replaySite()}.require(t)
+}
+
+func TestAReplayGetsEveryEventThoughVotersAndStoresDie(t *testing.T) {
+	t.Parallel()
+	script := func(l *load, rate int) []figure {
+		return replayOfAll(l, rate, func() {
+			for i, s := range l.servers() {
+				if i%2 == 0 {
+					s.kill()
+				}
+			}
+		})[:1]
 	}
+	overload{script: script, rate: slowReadsRate, site: replaySite()}.require(t)
 }

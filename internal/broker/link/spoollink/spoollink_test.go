@@ -43,6 +43,23 @@ func TestOrdersAndAnswersComeAsTheyWereSent(t *testing.T) {
 	}
 }
 
+func TestAReplaysCallsAndAnswersComeAsTheyWereSent(t *testing.T) {
+	sent := &ReplayCall{Slot: 2, MaxBytes: 100, Wants: []Want{{lane.ID{Topic: 1, Number: 2}, lane.Range{From: 3, To: 4}}}}
+	if call, err := ReplayCallIn(sent.Message()); err != nil || !reflect.DeepEqual(call, sent) {
+		t.Errorf("the call came as %+v: %v", call, err)
+	}
+	for _, m := range []*wire.ReplayCall{{Slot: MaxReplays}, {MaxBytes: MaxReplayStep + 1}, {From: []uint64{1}}, {Lanes: sent.Message().Lanes, From: []uint64{1}, To: []uint64{1}}} {
+		if _, err := ReplayCallIn(m); err == nil {
+			t.Errorf("%v passed", m)
+		}
+	}
+	given, answer := ReplayStep{someStep().Stretches, []lane.ID{{Topic: 1}}}, &wire.ReplayAnswer{}
+	err := wire.Decode(wire.Marshal(given.Answer(1)), answer)
+	if step, stepErr := ReplayStepIn(answer); err != nil || stepErr != nil || !reflect.DeepEqual(step, given) {
+		t.Errorf("the step came as %+v: %v, %v", step, err, stepErr)
+	}
+}
+
 func TestTheAnswerToACallFitsItsFrameAndAStoreWithNoSpoolHasNothing(t *testing.T) {
 	call, largest := &Call{}, lane.EventOverhead+lane.MaxEventSize
 	for call.Add(Stamp{}, spool.Ask{MaxBytes: 1, FirstBytes: largest}) {
