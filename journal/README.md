@@ -47,6 +47,8 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [early-execution](decisions/early-execution.md) | From a held bundle to an executed block |
 | [history-gives-way](decisions/history-gives-way.md) | Backlogs and refills give way to new events |
 | [spool](decisions/spool.md) | A backlog waits in lane order, and a sweep reads its bundles once |
+| [sweeping-from-memory](decisions/sweeping-from-memory.md) | Owners wait for the sweep, and what they are sent is never spilled |
+| [replays](decisions/replays.md) | A reader's lanes are read together, in the order of their bundles |
 | [client-heuristics](decisions/client-heuristics.md) | A consumer keeps its allowances for rationed sources, and its partial commits |
 | [spare-copies](decisions/spare-copies.md) | A worker keeps its fourth and fifth sources, since the tail needs them |
 | [homes-at-full-size](decisions/homes-at-full-size.md) | What homes add to the tail and the cost at full size |

@@ -16,10 +16,10 @@ Each figure at the full load is one run of `3f64eb58` on crowded machines, so no
 | `worst.toml` passes, and is usual within 20 s of each upset | Missed: 6 lanes lost, and 17, 13 and 21 s |
 | `everything.toml` across four sites | Not measured |
 | Two members' hostile workers delay no event by over three stall ages | Met in the model: 2.8, with no backlog. After an outage or beside a wide flood, they keep lanes late for minutes |
-| Ten times the spool's memory drains at three times the load | Met in simulation: 6. Missed after every server is killed: under 2 |
-| A late event costs at most 1.5 times a fresh one | Not measured |
+| Ten times the spool's memory drains at three times the load | Met in simulation: 5, and 3.8 after every server is killed |
+| A late event costs at most 1.5 times a fresh one | Met once, at a low rate: 1.2, and 1.3 if it is swept |
 | At twice capacity, delivery stays above 90% of its peak | Met in simulation |
-| No worse than `00f8e015` in `BenchmarkLateGroup` and `TestOverloadPasses` | Better on narrow links, and 61 ms against 54 on wide ones. `PowerLoss` and the slow rounds are within 5% |
+| No worse than `00f8e015` in `BenchmarkLateGroup` and `TestOverloadPasses` | Better on narrow links. Missed on wide ones, with 59 to 122 ms against 54, and in `PowerLoss`, with 10.4 and 12.8 s against 10.5 |
 | **Age, crowds, groups over several topics, and Kafka's transactions** | Not begun |
 
 ## The fifth release's

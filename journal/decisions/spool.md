@@ -106,14 +106,11 @@ The slow start that the hold on floods was suspected of did not recur, so that r
 | 40,000/s, with stores | `00f8e015` | 95, 40, 39 | 437, 396, 397 |
 | | `1056b92b` | 56, 44, 38 | 427, 404, 386 |
 
-## What remains
+## What followed
 
-- **A sweep of the whole load is hardly quicker than the load** on such machines, beside gathering and delivery. So a long backlog whose spools are lost drains only slowly there. A step took 80 to 290 ms with 16 MiB under way, and the voter's part was a tenth to a third of its time.
-- In the simulator, a backlog of ten memories drains at 6 times the load. After every server is killed it takes 12 s, which is under twice the load, against a goal of 3. Its test passes on disks that are three times as quick (3.8 times).
-- The sweep spills what it brings, though owners will soon read it, so I expected a shorter lead to help. It does the opposite. With a lead of an eighth or a third of the spools, none of those 20,000 events was left after 12 s. With a 32nd 13,000 were, and with a 64th 25,000, since owners then read from bundles again. Spilling new events first is untried.
-- Single events still come from a store at about 6 MB/s on such machines. Whether the limit is the turn or the megabyte for each write was not measured.
-- With under about 16 KiB of memory a lane, chunks are spilled small, and a backlog drained at 1.3 times the load where it drained at 6 with 64 KiB.
-- The halving of paid traffic, small portions and the queue of recent reads still stand, since holes and handoffs still use them.
+[Sweeping from memory](sweeping-from-memory.md) has the later work: why the sweep was slow after a restart, which rules have gone, and what remains. It replaced the sweep's promise for each step. [Replays](replays.md) serve those who have no spool.
+
+With a lead of an eighth or a third of the spools, none of 20,000 simulated events was left 12 s after every server was killed. With a 32nd 13,000 were, and with a 64th 25,000, since owners then read from bundles again.
 
 ## Safety
 
@@ -122,7 +119,7 @@ A spool is only a cache of events that were checked against the voter's running 
 | Danger | Answer |
 |---|---|
 | A false running hash would convict an honest member | Every survey, step and ask names the era and the last recovery, and counts only under those. A change of either empties the spool, and ends reads that are under way |
-| Damage on disk | A chunk's lane, range, first hash and CRC-32C stay in memory. One that fails is a hole |
+| Damage on disk | A chunk's lane, range, first hash and CRC-32C stay in memory. If one fails, all files are given up |
 | Files from before a restart or a recovery, in a backup, or under an earlier release | A file loses its name as it is made. The alternative, headers and a check at each start, would save one sweep after a crash |
 | A deleted topic | Each topic has its own files, which go when no group reads it |
 | Events that are trimmed or voted lost | The feed checks for those before it looks anywhere |
