@@ -44,6 +44,8 @@ So the first two, which I expected to be the cure, gained nothing until the disk
 
 Waiting made the case of damaged files far worse at first, at 0.17. Each lane found one bad chunk, and waited a second for the survey that told the sweep. Now one bad chunk gives up all the files, and the case drains at 3.2 to 4.3.
 
+Owners that were only a few events behind waited too, and `TestSilentLinksBetweenSiblingsStopDeliveriesForAboutASecond` then failed, with 1.7 s for 1.5. So an owner begins to wait only from 64 events behind.
+
 On real processes, with four members of two stores on four crowded cores, at 8,000 events/s, the same backlog drained at 29,000/s against 21,000. Both were usual after 6 s. That is one run of each.
 
 ## The start and the tail of a late group

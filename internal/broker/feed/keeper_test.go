@@ -101,8 +101,11 @@ func TestARecoveryEmptiesTheSpoolAndNoSiblingOfAnotherHistoryIsAnswered(t *testi
 }
 
 func TestAnOwnerWaitsForWhatTheSweepHasPromisedButNotForEver(t *testing.T) {
-	r := lateRig(t)
-	r.sweptBelow = 10
+	const end = 2 * farEvents
+	r := newRig(t, Config{})
+	r.append(100, make([]uint32, end)...)
+	r.RunFor(2 * cacheAge)
+	r.sweptBelow = end
 	r.survey(0)
 	p, reads := r.worker(), r.reads
 	p.subscribe(plenty, 0)
@@ -112,8 +115,19 @@ func TestAnOwnerWaitsForWhatTheSweepHasPromisedButNotForEver(t *testing.T) {
 	if r.refill(r.step(3, 6)); r.reads > reads || p.lastPart().GetEnd() != 6 {
 		t.Errorf("the lane was sent up to %d, with %d reads of bundles", p.lastPart().GetEnd(), r.reads-reads)
 	}
-	if r.RunFor(sweepPatience + 2*statusPeriod); p.lastPart().GetEnd() != 10 {
+	if r.RunFor(sweepPatience + 2*statusPeriod); p.lastPart().GetEnd() != end {
 		t.Errorf("after the sweep had stopped, it was sent up to %d", p.lastPart().GetEnd())
+	}
+}
+
+func TestAnOwnerNearItsLanesEndDoesNotWaitForTheSweep(t *testing.T) {
+	r := lateRig(t)
+	r.sweptBelow = 10
+	r.survey(0)
+	p := r.worker()
+	p.subscribe(plenty, 0)
+	if r.RunFor(50 * ms); p.lastPart().GetEnd() != 10 {
+		t.Errorf("it was sent up to %d", p.lastPart().GetEnd())
 	}
 }
 

@@ -73,10 +73,14 @@ func (s *subscription) isSweptFor() bool {
 }
 
 // expectsSweep reports whether the sweep will bring its next event. After a start, that is likely until the first survey tells.
+// An owner that is near its lane's end does not begin to wait, since one read of its own is sooner done.
 func (s *subscription) expectsSweep() bool {
 	f := s.consumer.feed
-	if f.cfg.Loop.Now().Before(f.firstSurveyBy) {
-		return s.earns() && s.next+farEvents < f.block.Lanes.End(s.lane)
+	switch {
+	case !s.hole.awaited && s.next+farEvents >= f.block.Lanes.End(s.lane):
+		return false
+	case f.cfg.Loop.Now().Before(f.firstSurveyBy):
+		return s.earns()
 	}
 	return s.isSweptFor() && s.next < f.sweptBelow.Get(s.lane)
 }
