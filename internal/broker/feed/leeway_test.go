@@ -84,8 +84,17 @@ func TestTheDelayThatABacklogCausesDoesNotLetItGoFaster(t *testing.T) {
 func TestOwnersThatCatchUpLeaveASpareSourceHalfAsMuchAsTheNewEvents(t *testing.T) {
 	const live = 4 * minPaid
 	f := newRig(t, Config{}).feed
-	f.leeway.Rate, f.pace.live.rate.Mean, f.pace.catchUp.rate.Mean = 0, live, minPaid
+	f.leeway.Rate, f.pace.live.rate.Mean, f.pace.catchUp.rate.Mean, f.leeway.Pressed = 0, live, minPaid, true
 	if paid := f.paidNow(); paid < live/2 {
 		t.Errorf("%.0f bytes a second are left", paid)
+	}
+}
+
+func TestWhatOwnersEarnComesOutOfTheLeastPaidOnlyWhileNewEventsAreSlow(t *testing.T) {
+	f := newRig(t, Config{}).feed
+	f.leeway.Rate, f.pace.catchUp.rate.Mean = 0, minPaid
+	quick := f.paidNow()
+	if f.leeway.Pressed = true; quick != minPaid || f.paidNow() > minPaid/4 {
+		t.Errorf("%.0f bytes a second are left, and %.0f while new events are slow", quick, f.paidNow())
 	}
 }
