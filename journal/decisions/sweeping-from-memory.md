@@ -73,7 +73,8 @@ These are simulated, with one seed. The first three columns are `BenchmarkLateGr
 | Without the halving, the share by reads and the cache's rule for unsent events | 1,744 | 459 | 92 | 6.5 | 8.2 | 12.6 |
 | Without small reads | 1,406 | 479 | 63 | **8.4** | **11.6** | 10.8 |
 | Without the queue of recent reads | 1,698 | 422 | 92 | 6.5 | 7.6 | 12.1 |
-| As landed | 2,008 | 809 | 96 | 6.5 | 7.7 | 12.8 |
+| With the three rules gone, and replays | 2,008 | 809 | 96 | 6.5 | 7.7 | 12.8 |
+| With both fixes for silent links | 1,873 | 389 | | | | 12.1 |
 
 I chased the 92 for a while, and it is chance. Three seeds gave 61, 138 and 84 at `5afbac15`, and 122, 87 and 59 later. `PowerLoss` gave 13.0 and 8.8, and then 12.8 and 10.4.
 
