@@ -8,3 +8,44 @@ One machine cannot carry 400,000 events/s, and at the rates that it can carry, f
 
 1. Where do voters, stores, relays and clients spend their time at the full load, and where does a voter spend it in the worst day's rush, with 4,096 lanes and 5,000 producers? [The last runs](spool.md#on-separate-machines) found its loops full, and had no profiles.
 2. Which length of [beat](beats.md), and how much patience, give the best tail and cost at the full load? Do `late.toml` and `worst.toml` now hold, with the quicker sweep and the debts for trickling sources?
+3. Does delivery now level off on the worst day, with homes that leave slow stores and spools that keep their room? Why do workers lose their connections to sources? Stores get 8 cores for this, since the machines' tunnel takes 2.5.
+
+Each figure is one run. "Stolen" is the cores that all hosts lost to other tenants.
+
+## The first cluster: profiles
+
+It ran `5afbac15`, with 124 and 144 cores stolen.
+
+| Run | Result |
+|---|---|
+| Healthy | 114 / 415. One voter's host lost 4 of its 8 cores |
+| The worst day's sizes, two liars and a rush | It never carried the load: 360,000 to 440,000 events/s were appended, and 334,000 delivered |
+
+Neither profile has a peak. A store's time is 17% system calls, 15% copies, 10% hashes, 8% AES and 7% signatures. A voter's is 14% system calls, 13% the scheduler, 10% execution, 9% allocation and 5% signatures. [Room in the voter](room-in-the-voter.md) followed from these.
+
+I first blamed the window of appends, since every relay's was full while voters had idle cores. It was only holding the queue at its designed length. The queue was at stores.
+
+## The second cluster: the beat, and a collapse
+
+It ran `3be8e9ba`, with the first form of the beat unless said.
+
+| Healthy run | p50 / p99 | µs an event, for all processes | Stolen | Leader changes |
+|---|---|---|---|---|
+| `00f8e015` | 95 / 284 | 279 | 150 | 0 |
+| No beat | 115 / 425 | 238 | 132 | 1 |
+| 16 ms, with profiles on | 86 / 150 | 262 | 126 | 0 |
+| 16 ms, and no extra block for bundles that miss it | 77 / 142 | 236 | 118 | 0 |
+| 12 ms | 116 / 696 | 226 | 126 | 4 |
+| 24 ms | 123 / 202 | 221 | 118 | 1 |
+| 16 ms, with half the patience | 156 / 445 | 239 | 161 | 4 |
+
+Agreement took 24 to 29 ms wherever the leader had changed, and 9 to 14 elsewhere. So the leader's host decided more than any variant did.
+
+`late.toml` passed, but drained at only 700,000 to 900,000 events/s, and was level after 19 s. Acknowledgements' p99 was 2.1 s. Appends were strained, so owners earned only their least, which is twice the load.
+
+**`worst.toml` collapsed,** with 131 cores stolen. It broke no promise of safety, but healthy workers lost 113 lanes, and over half of the events were never delivered. It had two phases.
+
+1. **Too few sound machines.** Two honest members each had a store that lost 3.5 of its 6 cores. Every lane's events lie at all six stores, so those members were no use as sources. Beside two liars, three were left, and each had to send every event. They sent 300,000 to 490,000 a second, on machines that were four fifths busy. Workers took 15 s to settle on them.
+2. **The spools lost their room.** From 50 s, gathering fell away and disks filled. Delivery fell to between 100,000 and 200,000 a second, while appends went on at 450,000. That is a fault of ours, since overload must level off.
+
+I tried to bring about the slow settling in the simulator, with two liars, two members on narrow links and a backlog of 10 s. It drained in 7 or 8 s in each of two seeds. That did not change when a worker that was held up tried all its spares at once, or when it gave rationed sources no more time. So I kept neither.
