@@ -40,6 +40,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [many-producers](decisions/many-producers.md) | The budget of batches grows for a crowd |
 | [voter-ceiling](decisions/voter-ceiling.md) | The voter keeps every lane's chain, in flat rows |
 | [room-in-the-voter](decisions/room-in-the-voter.md) | The voter drops its passes over all streams, and the window stays |
+| [seventh-at-full-size](decisions/seventh-at-full-size.md) | What 268 machines showed of the beat, the spool and the worst day |
 | [full-size](decisions/full-size.md) | Stores shorten the gap between blocks, and a waiting broker holds only floods |
 | [standing-orders](decisions/standing-orders.md) | Peers forward a stream that its relay withholds |
 | [choosing-relays](decisions/choosing-relays.md) | A member's relays compare their times |
