@@ -57,6 +57,19 @@ These keep real time: scripts, stock clients, floods, large events, tests that l
 - **The simulator had no hot spot.** Its profile is flat but for the collector. `GOGC=400` saved 6% and more than doubled the memory, and was not kept. `GOMAXPROCS=1` saved 16%, but would need a process for each test.
 - **One test fails by chance of timing, not of load.** It shows [a weakness of the product](../bugs/disks/vote-frees-too-little.md), so it was left as it is.
 
+## When it had grown to 20 minutes again
+
+A later run took 1,202 s. The race detector's step for the public package and the rest took about 670 s of wall time for 4,550 processor seconds, so it used seven cores. The simulated packages took 3,500 processor seconds, and ended after it.
+
+| Change | Why, and what it gained by itself |
+|---|---|
+| The public package and `internal/kafka` have a race step of their own, with 16 tests at once and not 8 | Each made-up test there has one thread, so the width is the limit. About five in six of their parallel tests are such, and those give way to the ones that keep real time. Not timed |
+| The simulated packages run 16 tests at once and not 8 | They get processors mostly at the end, when few packages are left to fill the machine. Not timed |
+| Only the upgrades wait for the builds of earlier releases | No other step uses them. Not timed |
+| The race detector leaves out `internal/format/comb` | The check of signatures had moved there since the list was made. Under the detector one takes 18 µs against 57, and eight take 119 against 401, in one run each on crowded cores |
+
+I looked for a wasteful set-up, and found none. Three long cluster tests have a flat profile, with 19% in calls to the kernel and 9% in checking signatures. Most of that is the empty blocks of a cluster whose test waits. Under the detector, its own code is 57% of such a test, and a process starts in 0.06 s. The models of `core/group` take about 350 s, of which three fifths is the execution of commits.
+
 ## Pinned seeds
 
 Four tests played seeds that had once found a bug. Three now script the fault, and each fails with its bug put back. The fourth already had a scripted twin, and its seed no longer did what it was kept for. Seeds 49, 99 and 149 stay, since their numbers only select a script. So do 1, 4 and 9, which vary the timing of a scripted power loss.
