@@ -14,7 +14,7 @@ const maxMethods = 80
 
 // oversized has the types that already had more. A count may only fall: move state out with its methods instead of raising one.
 var oversized = map[string]int{
-	"broker/voter/order.Order": 247,
+	"broker/voter/order.Order": 246,
 	"client.Client":            92,
 	"client/fetch.Fetcher":     88,
 	"core/control.State":       167,

@@ -28,7 +28,7 @@ func TestLiarsThatMisreportThemselvesNeitherDeposeNorShieldALeader(t *testing.T)
 	c.RunFor(3 * time.Second)
 	c.wantTerm(c.brokers[2], 0)
 	for _, b := range c.brokers[:5] {
-		if b.behind || b.order.Shortage() > 0 || b.order.Health().Target > uint64(len(c.chain)) {
+		if b.behind || b.order.Health().Shortage > 0 || b.order.Health().Target > uint64(len(c.chain)) {
 			t.Errorf("broker %d believed the liars: behind %v, %+v", b.id, b.behind, b.order.Health())
 		}
 	}

@@ -100,6 +100,7 @@ func (o *Order) beat() {
 	frame := o.pingFrame()
 	frame.Report = o.beatsReport()
 	o.ping(frame)
+	o.rhythm.tune(o.voters, o.isLive, o.state.Cluster().Faulty(), o.conditions(), o.cfg.Load())
 	o.gaugeLinks()
 	o.closeSilent()
 	o.dialBack()

@@ -57,10 +57,10 @@ func (o *Order) tendWatch() {
 }
 
 func (o *Order) position() timing.Position {
-	leader := o.peers[o.core.Leader()]
+	leader, least := o.peers[o.core.Leader()], pace.Conditions{Stores: o.state.Cluster().FewestStores(), Fed: o.audience.Size()}.Least()
 	return timing.Position{
 		Height: o.height(), PeersHeight: o.peersHeight(), Leads: leader.id == o.self, Behind: o.isBehind(),
-		Dropped: leader.dropped, Gap: max(o.leastGap(), pace.MinGap),
+		Dropped: leader.dropped, Gap: max(least, pace.MinGap, o.rhythm.beating(o.cfg.Loop.Now())),
 		Silence: o.clock.now() - max(leader.heard, o.ticker.busySince), // while all was idle, nothing called for an answer
 	}
 }
