@@ -80,12 +80,13 @@ func (c Claim) sum(into *point) bool {
 	_, _ = s.SetBits(c.Signature[32:])
 	_, _ = challenge.SetBytesModOrderWide(digest[:])
 	var ofBase, ofKey terms
-	base().choose(&s, &ofBase)
-	c.Key.table.choose(&challenge, &ofKey)
+	if !base().choose(s, &ofBase) || !c.Key.table.choose(challenge, &ofKey) {
+		return false
+	}
 	*into = neutral
-	for round := keyShape.rounds - 1; ; round-- {
+	for round := max(c.Key.table.rounds, baseShape.rounds) - 1; ; round-- {
 		ofBase.addRound(into, baseShape, round, false)
-		if ofKey.addRound(into, keyShape, round, true); round == 0 {
+		if ofKey.addRound(into, c.Key.table.shape, round, true); round == 0 {
 			return true
 		}
 		into.double()
