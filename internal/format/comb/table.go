@@ -50,7 +50,7 @@ type terms struct {
 const maxTerms = 32
 
 // choose copies the terms in one pass, so that the processor waits for all its cache misses at once.
-// It reports false for the one factor in 2^127 that has too many digits.
+// It reports false for zero, and for the one factor in 2^127 that has too many digits.
 func (t *table) choose(factor scalar.Scalar, into *terms) bool {
 	// An odd number's bits, less the lowest, are its digits, with 0 for -1 and a last one of +1.
 	// The group's order is odd, so either the factor or its negative is.
