@@ -37,7 +37,7 @@ A model that did not write the code compared it with the check of `d94c1eb`, in 
 
 ## What it costs
 
-A table takes 24 KB and 160 µs to make. A key earns one with 16 good signatures while it is among the latest 4,096 keys, so a process has 100 MB of them at most for each cluster or `Client`. With more keys than that in even use, none
+A table takes 24 KB and 160 µs to make. A key earns one with 16 good signatures while it is among the latest 4,096 keys, so a process has 100 MB of them at most for each cluster or `Client`, and 50 MB of [wide ones](#wide-tables). With more keys than that in even use, none
 earns a table, and checks cost what they did. Clients share only the table of the base point, which is a constant.
 
 ## What it gained by itself
@@ -53,6 +53,48 @@ Runs of 11 s on a quiet 32-core machine, in turn, each on top of the change to [
 | µs | 598, 605, 597 | 589, 593, 593 |
 
 The pace of that build spent part of the saving on more blocks. In a running cluster a fifth of a check goes on fetching the table's rows, which are rarely in a cache.
+
+## Wide tables
+
+Checks were still 14% of the clearing scenario at 100,000/s. Most of a table's rows miss the cache whatever its size, so a larger one costs only memory. These are µs for each of ten checks under 300 keys, with the cache disturbed in between. They are the tenth percentile of two runs on a crowded machine.
+
+| Teeth, combs and rounds of a key, and of the base point | KB | Additions and doublings | µs |
+|---|---|---|---|
+| 8, 2, 16 and 11, 2, 12, as before | 24 and 192 | 56 and 15 | 8.7, 12.2 |
+| 8, 4, 8 and 12, 3, 7 | 48 and 576 | 53 and 7 | 8.1, 11.5 |
+| **9, 4, 7 and 12, 3, 7** | 96 and 576 | 49 and 6 | 7.4, 7.4 |
+| 9, 7, 4 and 13, 5, 4 | 168 and 1,920 | 48 and 3 | 7.6, 7.8 |
+| 12, 3, 7 and 14, 3, 6 | 576 and 2,304 | 39 and 6 | 7.2, 8.2 |
+
+The chosen shapes have 252 digits, which is a bit less than the group's order needs. The one factor in 2^127 that does not fit goes to the library, like all else that a table cannot confirm. Digits now come from the factor or its negative, whichever is odd, which saves two multiplications of scalars.
+
+Wide tables for all 4,096 keys would take 400 MB, so at most 512 are widened. These ran in turn for 10 s on 32 cores. The parts are seconds in profiles of 7 s.
+
+| | Before | After |
+|---|---|---|
+| Brokers' checks | 9.2, 9.3, 9.0 | 7.7, 7.9, 7.8 |
+| Relays' | 1.3, 1.5, 1.3 | 1.3, 1.3, 1.2 |
+| Clients', less the making of tables | 6.8, 7.4, 7.2 | 6.7, 6.2, 6.0 |
+| Clients' making of wide tables, which happens once | | 1.0, 0.8, 0.7 |
+| µs an event | 198, 196, 187 | 198, 183, 180 |
+| p99 in ms | 124, 100, 101 | 109, 141, 145 |
+| Cores stolen | 0.6, 0.7, 0.1 | 0.3, 1.4, 2.0 |
+
+So a check takes about 14% less, which is 2% of an event, or 3.5 µs. That build widened a table at its 64th signature, so all 510 clients did so together, which may be part of its worse tail. It now goes by chance.
+
+Keeping a check's 8 KB of scratch in a pool, and off the stacks of hundreds of readers, gained nothing. Clients' checks took 8.2, 7.2 and 8.7 s without it, and 7.3, 8.2 and 7.7 with it.
+
+## Fewer checkers, which were not built
+
+Brokers' checks of batches are now about 4.5% of that scenario, and 6% of a store at full size. Relays' are 1%.
+
+| Idea | Gain, by estimate | Why not |
+|---|---|---|
+| Three of seven brokers check each stream, and say so in their reports | 2.5% | A bundle would wait for the slowest of three, and not the fifth of seven. One dead checker needs a timer, and a second pass over bundles that a store has let go. WRITEs for eager bundles would need a second set of bits |
+| Five of seven check, and nothing is said | 1.3% | Any quorum then has three checkers, so no format changes. But a bundle can wait across a change of voters, after which others skip it, and four that skipped and a liar are a quorum. Honest brokers would also pass on forged bundles, for which their peers cut them off |
+| A relay takes its own member's producers on trust | 1% | One stolen or faulty producer's key could then have the relay's bundles refused, and hold up all of the member's appends |
+
+With any of the first two, more than f liars could also have a forged event appended, where now each honest broker refuses it.
 
 ## Eight at once, which was taken out
 

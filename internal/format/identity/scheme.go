@@ -3,9 +3,10 @@ package identity
 import (
 	"crypto"
 	"crypto/ed25519"
-	"crypto/rand"
+	crand "crypto/rand"
 	"encoding/hex"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
 
@@ -67,8 +68,9 @@ const tableAfter, busyKeys = 16, 4096
 // The first earlyTables keys need only sign twice, so that a client has its brokers' before any load begins.
 const earlyTables = 1024
 
-// A table is widened after wideAfter more signatures, while there are fewer than wideTables. Those take 50 MB.
-const wideAfter, wideTables = 64, 512
+// One good signature in wideAfter widens its key's table, while there are fewer than wideTables, which take 50 MB.
+// That goes by chance, or all clients would widen their brokers' at the same block.
+const wideAfter, wideTables = 128, 512
 
 type ed25519Scheme struct {
 	verifier *cache.Verifier
@@ -78,8 +80,8 @@ type ed25519Scheme struct {
 }
 
 type busyKey struct {
-	signed, confirmed atomic.Int64 // without a table, and with a narrow one
-	table             atomic.Pointer[comb.Key]
+	signed atomic.Int64
+	table  atomic.Pointer[comb.Key]
 }
 
 func newEd25519() Scheme {
@@ -91,7 +93,7 @@ func (ed25519Scheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) 
 	if key, ok := signer.(ed25519.PrivateKey); ok {
 		return voi.Sign(voi.PrivateKey(key), message), nil // the same signature, in half the time
 	}
-	return signer.Sign(rand.Reader, message, crypto.Hash(0))
+	return signer.Sign(crand.Reader, message, crypto.Hash(0))
 }
 
 // Verify leaves every refusal to the library, so a table can change no verdict.
@@ -122,7 +124,7 @@ func (s ed25519Scheme) Verify(claims ...Claim) bool {
 		}
 	}
 	for _, key := range narrow {
-		if key.confirmed.Add(1)%wideAfter == 0 {
+		if rand.IntN(wideAfter) == 0 {
 			s.widen(key)
 		}
 	}

@@ -142,7 +142,7 @@ func earnsTable(t *testing.T, keysBefore int64, signatures int) {
 func TestOnlyGoodSignaturesWidenATableAndOnlyWhileThereIsRoom(t *testing.T) {
 	s, good := newEd25519().(ed25519Scheme), signedClaim([]byte("pay"))
 	wideAfterAll := func(c Claim) bool {
-		for range 2 * wideAfter {
+		for range 32 * wideAfter { // which all miss once in 10^14 runs
 			s.Verify(c)
 		}
 		key, _ := s.busy.Peek(good.Key)
