@@ -31,6 +31,8 @@ type batchSizes struct {
 	mu     sync.Mutex
 	lanes  map[uint32]batchSize
 	latest int // the limit last found, which a lane has until its first call; zero before any
+	// misled is set by a cut, which shows that quick events say little of the next ones. Limits then only double.
+	misled bool
 }
 
 // batchSize is what a lane's calls have shown.
@@ -80,7 +82,10 @@ func (s *batchSizes) handled(lane uint32, call timedCall, brief time.Duration) {
 		size.other = size.last
 	}
 	size.last = call
-	if size.most = size.limit(brief); size.most >= 2*before {
+	if size.most = size.limit(brief); s.misled {
+		size.most = min(size.most, max(before, 2*call.events))
+	}
+	if size.most >= 2*before {
 		size.held = 0
 	} else if full {
 		size.held++
@@ -100,7 +105,7 @@ func (s *batchSizes) cutOff(lane uint32, events int, brief time.Duration) {
 		s.set(lane, size)
 		return
 	}
-	s.lanes, s.latest = nil, 1
+	s.lanes, s.latest, s.misled = nil, 1, true
 }
 
 func (b batchSize) next() int {

@@ -76,13 +76,36 @@ func TestAWorkerThatKnowsItsPaceBeginsNoCallThatOutlastsTheStallAge(t *testing.T
 func TestBatchesGrowAgainThoughCallsAreNoLongerAsQuickAsTheQuickest(t *testing.T) {
 	var s sizedCalls
 	s.cutOff(0, defaultMaxBatch, defaultBrief)
-	s.calls(1, time.Millisecond, 3*time.Second)
+	s.calls(1, time.Millisecond, 0)
 	if largest, _ := s.calls(900, time.Millisecond, 3*time.Second); largest != 2 {
 		t.Errorf("while each event was slow, calls had up to %d events", largest)
 	}
 	s.calls(20, 3*time.Second, time.Microsecond)
 	if _, total := s.calls(100, 3*time.Second, time.Microsecond); total != 100*defaultMaxBatch {
 		t.Errorf("once more events cost nothing, 100 calls had %d", total)
+	}
+}
+
+// Half of the events are passed over at once, and the others take half a second.
+func TestQuickEventsAmongSlowOnesDoNotHaveAWorkerCutOffAgain(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var s sizedCalls
+	s.cutOff(0, defaultMaxBatch, defaultBrief)
+	cuts := 0
+	for range 1000 {
+		call := timedCall{s.next(0), time.Millisecond}
+		for range call.events {
+			call.took += time.Duration(random.IntN(2)) * time.Second / 2
+		}
+		if call.took > defaultStallAge {
+			cuts++
+			s.cutOff(0, call.events, defaultBrief)
+		} else {
+			s.handled(0, call, defaultBrief)
+		}
+	}
+	if cuts > 0 {
+		t.Errorf("%d calls of 1,000 were cut off", cuts)
 	}
 }
 

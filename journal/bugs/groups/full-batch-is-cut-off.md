@@ -40,6 +40,8 @@ On real processes, `consume --exec` took 10,000 events in 14.2, 19.7 and 21.0 s 
 
 **A wrong first try.** I let any two calls raise the limit eightfold. With times that vary by half either way, 30 slow events and 60 quick ones then passed for a fixed time, and one call in 1,000 took 7 s. Growth is now at most twice the ratio of the two sizes, and the probe went from a quarter to an eighth. The longest call is 2.3 s.
 
+**A second, which an eased test hid.** After a cut, one event that took 1 ms raised the next call to 625 events, where the old rule gave two. `TestBatchesGrowAgainThoughCallsAreNoLongerAsQuickAsTheQuickest` would have shown that, but its quick call had been made slow. So a handler that passes over half of its events and takes 0.5 s for the others was cut off in 108 calls of 1,000, by a model (`TestQuickEventsAmongSlowOnesDoNotHaveAWorkerCutOffAgain`). A worker that has been cut off now only doubles its limits, as it did before, and has no such cut. It takes ten calls to return to full batches. The test has its quick call back.
+
 **Cost.** A handler with a long fixed time takes three or four more calls to reach full batches. One that turns slow between one call and the next is still cut off once, and so is a new worker whose first 32 events outlast the stall age.
 
 **Tests.** `TestNoCallOfDefaultWorkersIsCutOffAfterABurst` and `TestAWorkerThatKnowsItsPaceBeginsNoCallThatOutlastsTheStallAge` failed before. `TestAHandlerWithALongFixedTimeSoonGetsFullBatches` has the tester's cases. The two older tests of sizes keep their scenarios, with the new limits: events of 0.1 s settle at 6 a call and not 32, and those of seconds at one and not two.
