@@ -165,13 +165,13 @@ func (c call) describeGroups(ctx context.Context, q *kmsg.DescribeGroupsRequest,
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(q.Groups))) {
 		a := kmsg.NewDescribeGroupsResponseGroup()
-		t, group, err := c.describeGroup(ctx, info, name)
+		topics, group, err := c.describeGroup(ctx, info, name)
 		a.Group, a.ErrorCode, a.State, a.AuthorizedOperations = name, c.code(ofGroups, err), "Dead", mayDescribe
 		if g, err := info.group(name); err == nil {
 			a.AuthorizedOperations = c.operations(identity.KindGroup, g.Name)
 		}
 		if err == nil {
-			a.ProtocolType, a.Protocol, a.State, a.Members = consumerProtocol, leaderID, stateOf(group), membersOf(t, group)
+			a.ProtocolType, a.Protocol, a.State, a.Members = consumerProtocol, leaderID, stateOf(group), membersOf(topics, group)
 			if len(group.Workers) == 0 && c.mayBeKafkaJS(q) {
 				a.State = emptyToKafkaJS
 			}
@@ -182,16 +182,16 @@ func (c call) describeGroups(ctx context.Context, q *kmsg.DescribeGroupsRequest,
 }
 
 // membersOf lists all the group's workers, whether or not they came through a gateway.
-func membersOf(t *topic, group *tallylog.GroupInfo) (members []kmsg.DescribeGroupsResponseGroupMember) {
+func membersOf(topics []string, group *tallylog.GroupInfo) (members []kmsg.DescribeGroupsResponseGroupMember) {
 	lanes := map[uint64][]int32{}
 	for _, l := range group.Lanes {
-		lanes[l.Owner] = append(lanes[l.Owner], int32(l.Lane))
+		lanes[l.Owner] = append(lanes[l.Owner], strandsOf(topics, l.Topic, []int32{int32(l.Lane)})...)
 	}
-	subscription := (&kmsg.ConsumerMemberMetadata{Topics: []string{t.name}}).AppendTo(nil)
+	subscription := (&kmsg.ConsumerMemberMetadata{Topics: topics}).AppendTo(nil)
 	for _, w := range group.Workers {
 		members = append(members, kmsg.DescribeGroupsResponseGroupMember{
 			MemberID: strconv.FormatUint(w.ID, 10), ClientID: w.Name, ClientHost: w.Member,
-			ProtocolMetadata: subscription, MemberAssignment: encodeAssignment(t.name, lanes[w.ID]),
+			ProtocolMetadata: subscription, MemberAssignment: encodeAssignment(topics, lanes[w.ID]),
 		})
 	}
 	return members

@@ -26,7 +26,6 @@ import (
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/member"
-	"github.com/tallyway/tallylog/tallytest"
 )
 
 // family is one kind of Kafka client.
@@ -37,6 +36,27 @@ type family struct {
 	consume func(j *journal, name string) (leave, kill func())
 	// dropsOne is set for a client that, as it leaves, may commit one event that it never showed.
 	dropsOne bool
+	// joint gives the group a second topic, to which its consumers subscribe by name unless there is a pattern.
+	joint   bool
+	pattern string
+}
+
+const (
+	secondTopic = "cancellations"
+	bothTopics  = "^(payments|cancel.*)$"
+)
+
+func (f family) ofTwoTopics(pattern string) family {
+	f.joint, f.pattern = true, pattern
+	return f
+}
+
+// laneIn numbers the lanes of both topics together, for the checker.
+func laneIn[N int | int32 | uint32](topic string, lane N) uint32 {
+	if topic == secondTopic {
+		return 100 + uint32(lane)
+	}
+	return uint32(lane)
 }
 
 // payment has a value that counts up.
@@ -53,16 +73,18 @@ type delivery struct {
 	Member string
 }
 
-func deliveryOf(e tallylog.Record) delivery {
-	return delivery{payment{string(e.Key), string(e.Value)}, uint32(e.Lane), e.Offset, e.Member}
+func deliveryOf(topic string, e tallylog.Record) delivery {
+	return delivery{payment{string(e.Key), string(e.Value)}, laneIn(topic, e.Lane), e.Offset, e.Member}
 }
 
 // journal is what all clients of a test sent and got.
 type journal struct {
 	*rig
 	began time.Time
-	books *database
-	sent  int // belongs to pay while that runs
+	// subscription has the names of the group's topics, or a pattern that starts with ^.
+	topics, subscription []string
+	books                *database
+	sent                 int // belongs to pay while that runs
 
 	mu       sync.Mutex
 	history  *check.History
@@ -156,9 +178,9 @@ func (r *rig) corrupt(lies ...string) *liar.Tally {
 
 // goWorker joins the group at another member, with no gateway.
 func (j *journal) goWorker(name string) (leave func()) {
-	w := must(j.cluster.Client(1).NewWorker(tallylog.WorkerConfig{Group: group, Name: name}, func(_ context.Context, b tallylog.Batch) error {
+	w := must(j.cluster.Client(1).NewWorker(tallylog.WorkerConfig{Group: group, Topics: j.topics, Name: name}, func(_ context.Context, b tallylog.Batch) error {
 		for _, e := range b.Events {
-			j.delivered(name, deliveryOf(e))
+			j.delivered(name, deliveryOf(b.Topic, e))
 		}
 		return nil
 	}))(j)
@@ -177,11 +199,23 @@ func (j *journal) pay(f family) (finish func()) {
 	payments := make(chan payment)
 	var running sync.WaitGroup
 	running.Go(func() { f.produce(j, payments) })
+	var cancellations chan payment
+	if f.joint {
+		cancellations = make(chan payment)
+		running.Go(func() { j.cancel(cancellations) })
+	}
 	running.Go(func() {
 		defer close(payments)
+		if f.joint {
+			defer close(cancellations)
+		}
 		for ; ; j.sent++ {
+			to := payments
+			if f.joint && j.sent%3 == 0 {
+				to = cancellations
+			}
 			select {
-			case payments <- payment{fmt.Sprint("account-", j.sent%101), strconv.Itoa(j.sent)}:
+			case to <- payment{fmt.Sprint("account-", j.sent%101), strconv.Itoa(j.sent)}:
 				time.Sleep(4 * time.Millisecond)
 			case <-ctx.Done():
 				return
@@ -194,13 +228,23 @@ func (j *journal) pay(f family) (finish func()) {
 	}
 }
 
+// cancel fills the second topic, with no gateway.
+func (j *journal) cancel(payments <-chan payment) {
+	producer := must(j.cluster.Client(0).OpenProducer(j.Context(), ""))(j)
+	for p := range payments {
+		must(producer.Send(j.Context(), nil, tallylog.Event{Topic: secondTopic, Key: []byte(p.Key), Value: []byte(p.Value)}))(j)
+		j.acknowledged(p, 0, -1)
+	}
+	must(0, producer.Close(j.Context()))(j)
+}
+
 // split doubles the lanes, and waits for a program to get events from a new one.
 func (j *journal) split() {
 	lanes := len(j.watch().Lanes)
 	j.mu.Lock()
 	j.scattered = true
 	j.mu.Unlock()
-	j.propose(tallylog.SplitTopic(topic, 2*lanes))
+	j.propose(tallylog.SplitTopics(j.topics, 2*lanes/len(j.topics)))
 	eventually(j, "a new lane is handled", func() bool {
 		j.watch()
 		j.mu.Lock()
@@ -214,7 +258,9 @@ func (j *journal) drain() {
 		lanes := j.watch().Lanes
 		j.mu.Lock()
 		defer j.mu.Unlock()
-		return !slices.ContainsFunc(lanes, func(l tallylog.GroupLane) bool { return l.Committed < l.End || j.reached[uint32(l.Lane)] < l.End })
+		return !slices.ContainsFunc(lanes, func(l tallylog.GroupLane) bool {
+			return l.Committed < l.End || j.reached[laneIn(l.Topic, l.Lane)] < l.End
+		})
 	})
 }
 
@@ -223,8 +269,8 @@ func (j *journal) drain() {
 // share a client id cannot be told apart in the ledger. So many events may have been dropped as one left.
 func (j *journal) judgeCommits(mayDrop int) {
 	committed, starts := map[int]uint64{}, map[tallylog.Position]bool{}
-	for entry, err := range j.client.Ledger(j.Context(), tallylog.HistoryFilter{Group: group}) {
-		if must(0, err)(j); entry.From != committed[entry.Lane] {
+	for _, entry := range j.ledger() {
+		if entry.From != committed[entry.Lane] {
 			j.Errorf("lane %d was committed from %d after %d", entry.Lane, entry.From, committed[entry.Lane])
 		}
 		committed[entry.Lane], starts[tallylog.Position{Lane: entry.Lane, Offset: entry.To}] = entry.To, true
@@ -250,9 +296,21 @@ func (j *journal) judgeCommits(mayDrop int) {
 			}
 		}
 	}
-	if rejected := j.rejected(); len(rejected) > 0 {
-		j.Errorf("%v are rejected", rejected)
+	for _, topic := range j.topics {
+		for rejected, err := range j.client.Rejected(j.Context(), tallylog.HistoryFilter{Group: group, Topic: topic}) {
+			j.Errorf("%v is rejected", must(rejected, err)(j))
+		}
 	}
+}
+
+func (j *journal) ledger() (entries []tallylog.LedgerEntry) {
+	for _, topic := range j.topics {
+		for entry, err := range j.client.Ledger(j.Context(), tallylog.HistoryFilter{Group: group, Topic: topic}) {
+			entry.Lane = int(laneIn(topic, entry.Lane))
+			entries = append(entries, must(entry, err)(j))
+		}
+	}
+	return entries
 }
 
 func (j *journal) had(program string, lane int, offset uint64) bool {
@@ -269,13 +327,16 @@ func churn(t *testing.T, f family) {
 
 func churnNow(t *testing.T, f family) {
 	// On a slow machine the stall rules would hold the gateway's member back, and leave a consumer with no lane.
-	all := []string{"*"}
-	r := newRig(t, tallytest.Config{
-		Members: 7,
-		Topics:  []tallylog.TopicConfig{{Name: topic, Lanes: 8, Writers: all, Readers: all}},
-		Groups:  []tallylog.GroupConfig{{Name: group, Topic: topic, Members: all, StallAge: tallylog.Duration{Duration: time.Hour}}},
-	})
-	j := &journal{rig: r, began: time.Now(), books: newDatabase(), history: check.New(1)}
+	topics := []string{topic}
+	if f.joint {
+		topics = append(topics, secondTopic)
+	}
+	terms := groupOver(8, topics...)
+	terms.Members, terms.Groups[0].StallAge.Duration = 7, time.Hour
+	j := &journal{rig: newRig(t, terms), began: time.Now(), topics: topics, subscription: topics, books: newDatabase(), history: check.New(1)}
+	if f.pattern != "" {
+		j.subscription = []string{f.pattern}
+	}
 	j.outcomes, j.runs, j.names = j.history.Producer("kafka"), map[check.Owner][]*check.Tenure{}, map[uint64]string{}
 	j.handled, j.reached = map[string]int{}, map[uint32]uint64{}
 	lies := j.corrupt("forge", "reorder", "mislead-workers", "report-unstored", "vouch-for-anyone", "call-silent")
@@ -307,17 +368,24 @@ func churnNow(t *testing.T, f family) {
 }
 
 func (j *journal) judge(f family) {
-	sent, stored, last := j.sent, j.stored(), map[string]int{}
+	var stored []delivery
+	for _, topic := range j.topics {
+		for _, e := range j.storedIn(topic) {
+			e.Key = append([]byte(topic), e.Key...)
+			stored = append(stored, deliveryOf(topic, e))
+		}
+	}
+	sent, last := j.sent, map[string]int{}
 	if len(stored) != sent {
 		j.Errorf("%d payments were sent, and %d are stored", sent, len(stored))
 	}
 	// Not every client gives offsets, without which the checker cannot see the producer's order.
 	for _, e := range stored {
-		n := must(strconv.Atoi(string(e.Value)))(j)
-		if before, ok := last[string(e.Key)]; ok && n <= before {
+		n := must(strconv.Atoi(e.Value))(j)
+		if before, ok := last[e.Key]; ok && n <= before {
 			j.Errorf("%s: payment %d is stored after %d", e.Key, n, before)
 		}
-		last[string(e.Key)] = n
+		last[e.Key] = n
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -377,8 +445,11 @@ func (d *delivery) withHeader(name string, value []byte) {
 
 func franzConsume(j *journal, name string, options []kgo.Opt) (leave, kill func()) {
 	alive, die := context.WithCancel(j.Context())
+	if j.subscription[0][0] == '^' {
+		options = append(slices.Clip(options), kgo.ConsumeRegex())
+	}
 	client := j.franz(append([]kgo.Opt{
-		kgo.ClientID(name), kgo.Dialer(mortal{j.rig, alive}.dialContext), kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.RequestRetries(2),
+		kgo.ClientID(name), kgo.Dialer(mortal{j.rig, alive}.dialContext), kgo.ConsumerGroup(group), kgo.ConsumeTopics(j.subscription...), kgo.RequestRetries(2),
 		kgo.HeartbeatInterval(200 * time.Millisecond), kgo.AutoCommitInterval(200 * time.Millisecond), kgo.AutoCommitMarks(),
 		kgo.FetchMaxWait(200 * time.Millisecond),
 		kgo.ConsumeResetOffset(kgo.NewOffset().AtEnd()), // so that a reset would skip events
@@ -388,7 +459,7 @@ func franzConsume(j *journal, name string, options []kgo.Opt) (leave, kill func(
 	running.Go(func() {
 		for polling.Err() == nil {
 			client.PollFetches(polling).EachRecord(func(r *kgo.Record) {
-				d := delivery{payment: payment{string(r.Key), string(r.Value)}, Lane: uint32(r.Partition), Offset: uint64(r.Offset)}
+				d := delivery{payment: payment{string(r.Key), string(r.Value)}, Lane: laneIn(r.Topic, r.Partition), Offset: uint64(r.Offset)}
 				for _, h := range r.Headers {
 					d.withHeader(h.Key, h.Value)
 				}

@@ -87,6 +87,7 @@ func kcatProduce(j *journal, payments <-chan payment) {
 }
 
 type kcatLine struct {
+	Topic        string
 	Partition    uint32
 	Offset       uint64
 	Key, Payload string
@@ -109,9 +110,10 @@ func kcatFamily(assignor string, named bool) family {
 			id = name
 		}
 		cmd := j.kcat("-E", "-q", "-u", "-J", "-X", "client.id="+id, "-X", "partition.assignment.strategy="+assignor,
-			"-X", "heartbeat.interval.ms=200", "-X", "auto.commit.interval.ms=200", "-G", group, topic)
+			"-X", "heartbeat.interval.ms=200", "-X", "auto.commit.interval.ms=200", "-G", group)
+		cmd.Args = append(cmd.Args, j.subscription...)
 		return launch(j, cmd, func(l kcatLine) {
-			j.delivered(name, delivery{payment{l.Key, l.Payload}, l.Partition, l.Offset, l.header(records.MemberHeader)})
+			j.delivered(name, delivery{payment{l.Key, l.Payload}, laneIn(l.Topic, l.Partition), l.Offset, l.header(records.MemberHeader)})
 		}).endings(j)
 	}}
 }
@@ -123,6 +125,25 @@ func TestKcatCooperativeKeepsEveryPromise(t *testing.T) {
 }
 
 func TestKcatWithOneClientIDKeepsEveryPromise(t *testing.T) { churn(t, kcatFamily("range", false)) }
+
+func TestKcatKeepsEveryPromiseInTwoTopics(t *testing.T) {
+	churn(t, kcatFamily("cooperative-sticky", true).ofTwoTopics(bothTopics))
+}
+
+func TestLibrdkafkaShowsWhyASubscriptionIsRefused(t *testing.T) {
+	r := newRig(t, groupOver(1, topic, secondTopic))
+	const reason = `must subscribe to topics "payments" and "cancellations"`
+	if out, _ := r.kcat("-G", group, topic).CombinedOutput(); !strings.Contains(string(out), reason) {
+		t.Errorf("kcat printed %s", out)
+	}
+	const poll = `import sys, confluent_kafka as k
+c = k.Consumer({"bootstrap.servers": sys.argv[1], "group.id": sys.argv[2], "client.id": "python"})
+c.subscribe(["^cancel.*"])
+print(c.poll(60).error().str())`
+	if out, _ := exec.CommandContext(t.Context(), "/usr/bin/python3", "-c", poll, r.address, group).CombinedOutput(); !strings.Contains(string(out), reason) {
+		t.Errorf("Python printed %s", out)
+	}
+}
 
 func kafkaJSProduce(j *journal, payments <-chan payment) {
 	type sent struct {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -27,12 +29,13 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 		answers := make([]kmsg.OffsetCommitResponseTopicPartition, len(asked.Partitions))
 		r.Topics = append(r.Topics, kmsg.OffsetCommitResponseTopic{Topic: asked.Topic, Partitions: answers})
 		for i, p := range asked.Partitions {
+			strand, _ := consumer.Strand(member.Topics, asked.Topic, p.Partition)
 			commit, err := c.startCommit(member, q.Generation, asked.Topic, p)
 			if answers[i].Partition, answers[i].ErrorCode = p.Partition, c.code(ofGroups, c.survivable(q, err)); err == nil {
 				commits[&answers[i]] = commit
-				c.noteSeek(q, p, commit.Behind)
+				c.noteSeek(q, strand, p, commit.Behind)
 			} else if errors.Is(err, groups.ErrNotOwner) {
-				late[p.Partition] = uint64(p.Offset)
+				late[strand] = uint64(p.Offset)
 			}
 		}
 	}
@@ -50,21 +53,22 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 }
 
 func (c call) startCommit(member *consumer.Consumer, generation int32, topic string, p kmsg.OffsetCommitRequestTopicPartition) (*consumer.Commit, error) {
+	strand, _ := consumer.Strand(member.Topics, topic, p.Partition)
 	switch {
-	case topic != member.Topic:
+	case !slices.Contains(member.Topics, topic):
 		return nil, kerr.UnknownTopicOrPartition
 	case p.Offset < 0:
 		return nil, fmt.Errorf("%d is no offset: %w", p.Offset, kerr.PolicyViolation)
 	}
-	commit, err := member.Commit(generation, p.Partition, uint64(p.Offset), c.catalog.allowsSkips(member.GroupName))
+	commit, err := member.Commit(generation, strand, uint64(p.Offset), c.catalog.allowsSkips(member.GroupName))
 	switch {
 	case errors.Is(err, groups.ErrSentBack):
-		c.warn("refused a commit", "client", c.clientID, "from", c.origin, "group", member.Group, "lane", p.Partition, "offset", p.Offset, "error", err)
+		c.warn("refused a commit", "client", c.clientID, "from", c.origin, "group", member.Group, "topic", topic, "lane", p.Partition, "offset", p.Offset, "error", err)
 	case errors.Is(err, groups.ErrRewind):
 		c.metrics.rewinds.Inc()
 	case err == nil && commit.Behind:
 		c.metrics.rewinds.Inc()
-		c.warn("a commit below the group's offset moved nothing", "client", c.clientID, "from", c.origin, "group", member.Group, "lane", p.Partition, "offset", p.Offset)
+		c.warn("a commit below the group's offset moved nothing", "client", c.clientID, "from", c.origin, "group", member.Group, "topic", topic, "lane", p.Partition, "offset", p.Offset)
 	}
 	return commit, err
 }
@@ -115,16 +119,16 @@ func (c call) committed(ctx context.Context, asked kmsg.OffsetFetchRequestGroup)
 		return nil, err
 	}
 	if asked.Topics == nil && !ungrouped {
-		asked.Topics = []kmsg.OffsetFetchRequestGroupTopic{{Topic: own.name}}
-		for lane := range own.lanes() {
-			asked.Topics[0].Partitions = append(asked.Topics[0].Partitions, lane)
+		for place, partitions := range byPlace(len(own), slices.Sorted(maps.Keys(offsets))) {
+			asked.Topics = append(asked.Topics, kmsg.OffsetFetchRequestGroupTopic{Topic: own[place], Partitions: partitions})
 		}
 	}
 	for _, t := range asked.Topics {
 		answers := kmsg.OffsetFetchResponseGroupTopic{Topic: t.Topic}
 		for _, lane := range t.Partitions {
 			a := kmsg.OffsetFetchResponseGroupTopicPartition{Partition: lane, Offset: -1, LeaderEpoch: -1, Metadata: new("")}
-			if offset, ok := offsets[lane]; ok && t.Topic == own.name {
+			strand, _ := consumer.Strand(own, t.Topic, lane)
+			if offset, ok := offsets[strand]; ok {
 				a.Offset = int64(offset)
 			} else if !ungrouped {
 				a.ErrorCode = kerr.UnknownTopicOrPartition.Code
@@ -136,32 +140,38 @@ func (c call) committed(ctx context.Context, asked kmsg.OffsetFetchRequestGroup)
 	return topics, nil
 }
 
-// groupOffsets returns a group's topic, and by lane the offsets that were asked for, or more.
-func (c call) groupOffsets(ctx context.Context, asked kmsg.OffsetFetchRequestGroup) (*topic, map[int32]uint64, error) {
+// groupOffsets returns a group's topics, and by strand the offsets that were asked for, or more.
+func (c call) groupOffsets(ctx context.Context, asked kmsg.OffsetFetchRequestGroup) ([]string, map[int32]uint64, error) {
 	// An owner knows them, which matters since sarama asks for one lane at a time.
-	if m := c.member; m != nil && len(asked.Topics) == 1 && m.Group == asked.Group && m.Topic == asked.Topics[0].Topic {
-		if offsets, ok := m.Committed(asked.Topics[0].Partitions); ok {
+	if m := c.member; m != nil && len(asked.Topics) > 0 && m.Group == asked.Group {
+		var strands []int32
+		for _, t := range asked.Topics {
+			strands = append(strands, strandsOf(m.Topics, t.Topic, t.Partitions)...)
+		}
+		if offsets, ok := m.Committed(strands); ok {
 			c.followSeeks(offsets)
-			own, err := c.catalog.lane(ctx, m.Topic, 0)
-			return own, offsets, err
+			_, err := c.catalog.lane(ctx, m.Topics[0], 0)
+			return m.Topics, offsets, err
 		}
 	}
 	info, err := c.catalog.cluster(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	t, group, err := c.describeGroup(ctx, info, asked.Group)
+	topics, group, err := c.describeGroup(ctx, info, asked.Group)
 	if err != nil {
 		return nil, nil, err
 	}
 	offsets := map[int32]uint64{}
 	for _, l := range group.Lanes {
-		offsets[int32(l.Lane)] = l.Committed
+		strand, _ := consumer.Strand(topics, l.Topic, int32(l.Lane))
+		offsets[strand] = l.Committed
 	}
-	return t, offsets, nil
+	return topics, offsets, nil
 }
 
-func (c call) describeGroup(ctx context.Context, info *view, name string) (*topic, *tallylog.GroupInfo, error) {
+// describeGroup also returns the topics of the description, since the group may have been made anew since the view.
+func (c call) describeGroup(ctx context.Context, info *view, name string) (topics []string, _ *tallylog.GroupInfo, _ error) {
 	g, err := info.group(name)
 	if err != nil {
 		return nil, nil, err
@@ -170,5 +180,10 @@ func (c call) describeGroup(ctx context.Context, info *view, name string) (*topi
 	if err != nil {
 		return nil, nil, err
 	}
-	return g.topic, described, g.is(described.ID)
+	for _, l := range described.Lanes {
+		if l.Lane == 0 {
+			topics = append(topics, l.Topic)
+		}
+	}
+	return topics, described, g.is(described.ID)
 }

@@ -62,7 +62,7 @@ type conn struct {
 	// These belong to the answering one.
 	// member is the consumer whose id it last carried. That does not make its fetches that one's.
 	member     *consumer.Consumer
-	soughtBack map[int32]uint64 // by lane, since it last joined
+	soughtBack map[int32]uint64 // by strand, since it last joined
 	retried    retriedCommits
 	turnedBack bool
 	answered   time.Time

@@ -95,7 +95,8 @@ type Gateway struct {
 	catalog   *catalog
 	appender  *appender.Appender
 	consumers *consumer.Registry
-	starts    *lru.Cache[callerLane, uint64] // the offsets that callers have last looked up, other than ends
+	starts    *lru.Cache[callerLane, uint64]  // the offsets that callers have last looked up, other than ends
+	untold    *lru.Cache[consumer.Key, error] // why their joins were refused
 }
 
 // shared is what the Gateways of one listener have in common.
@@ -117,6 +118,7 @@ type shared struct {
 func (s *shared) add(user string, config Config) *Gateway {
 	g := &Gateway{Config: config, shared: s, catalog: newCatalog(config, &s.voted), consumers: consumer.NewRegistry(config.Clients)}
 	g.starts, _ = lru.New[callerLane, uint64](maxStarts) // it fails only for no size
+	g.untold, _ = lru.New[consumer.Key, error](maxUntold)
 	g.appender = appender.New(config.Clients, g.catalog.accepted)
 	roles := blocking.Of(config.Clients.Any()).Core.Credential.Peer.Roles
 	g.onlyWorks = roles.Has(identity.Worker) && !roles.Has(identity.Reader)

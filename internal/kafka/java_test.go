@@ -10,17 +10,18 @@ package kafka_test
 import (
 	"fmt"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 )
 
 func (r *rig) java(args ...string) *exec.Cmd {
-	return exec.CommandContext(r.Context(), "java", append([]string{"testdata/Client.java", r.address, topic}, args...)...)
+	return exec.CommandContext(r.Context(), "java", append([]string{"testdata/Client.java", r.address}, args...)...)
 }
 
 func javaSender(idempotent bool) sender {
 	return func(r *rig, payments <-chan payment, report report) {
-		p := reporting(r, r.java("produce", fmt.Sprint(idempotent)), report)
+		p := reporting(r, r.java(topic, "produce", fmt.Sprint(idempotent)), report)
 		for payment := range payments {
 			fmt.Fprintf(p.input, "%s:%s\n", payment.Key, payment.Value)
 		}
@@ -37,7 +38,14 @@ func javaFamily(assignor string) family {
 		})
 	}
 	return family{produce: produce, consume: func(j *journal, name string) (leave, kill func()) {
-		p := launch(j, j.java("consume", group, name, assignor), func(d delivery) { j.delivered(name, d) })
+		type line struct {
+			delivery
+			Topic string
+		}
+		p := launch(j, j.java(strings.Join(j.subscription, ","), "consume", group, name, assignor), func(l line) {
+			l.Lane = laneIn(l.Topic, l.Lane)
+			j.delivered(name, l.delivery)
+		})
 		_, kill = p.endings(j)
 		return func() { p.finish(j) }, kill
 	}}
@@ -47,6 +55,19 @@ func TestJavaEagerKeepsEveryPromise(t *testing.T) { churn(t, javaFamily("RangeAs
 
 func TestJavaCooperativeKeepsEveryPromise(t *testing.T) {
 	churn(t, javaFamily("CooperativeStickyAssignor"))
+}
+
+func TestJavaKeepsEveryPromiseInTwoTopics(t *testing.T) {
+	churn(t, javaFamily("CooperativeStickyAssignor").ofTwoTopics(bothTopics))
+}
+
+func TestJavaFailsIfItLeavesOutATopic(t *testing.T) {
+	t.Parallel()
+	consumer := newRig(t, groupOver(1, topic, secondTopic)).java(topic, "consume", group, "c", "RangeAssignor")
+	must(consumer.StdinPipe())(t)
+	if out, _ := consumer.CombinedOutput(); !strings.Contains(string(out), "InconsistentGroupProtocolException") {
+		t.Errorf("it printed %s", out)
+	}
 }
 
 func TestJavaIsToldTrueOffsetsThroughKills(t *testing.T) {

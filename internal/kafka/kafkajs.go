@@ -33,9 +33,9 @@ func (c call) mayBeKafkaJS(request kmsg.Request) bool {
 const emptyToKafkaJS = "Empty, but Tallylog sets a group's offsets only as it is made"
 
 // noteSeek takes the outcome of a commit. KafkaJS seeks by committing an offset and asking for it back, so the group's would make it skip.
-func (c call) noteSeek(q *kmsg.OffsetCommitRequest, p kmsg.OffsetCommitRequestTopicPartition, behind bool) {
-	if delete(c.soughtBack, p.Partition); behind && c.mayBeKafkaJS(q) {
-		c.soughtBack[p.Partition] = uint64(p.Offset)
+func (c call) noteSeek(q *kmsg.OffsetCommitRequest, strand int32, p kmsg.OffsetCommitRequestTopicPartition, behind bool) {
+	if delete(c.soughtBack, strand); behind && c.mayBeKafkaJS(q) {
+		c.soughtBack[strand] = uint64(p.Offset)
 	}
 }
 
@@ -59,7 +59,12 @@ const (
 // retriedCommits is those that KafkaJS has been told to retry since it last joined.
 type retriedCommits struct {
 	since   time.Time
-	offsets map[int32]int64 // by each one's first lane
+	offsets map[partition]int64 // by each one's first lane
+}
+
+type partition struct {
+	topic  string
+	number int32
 }
 
 // admit reports whether a refused commit is to be one of them.
@@ -68,13 +73,14 @@ func (r *retriedCommits) admit(q *kmsg.OffsetCommitRequest) bool {
 		return false
 	}
 	if r.offsets == nil {
-		*r = retriedCommits{time.Now(), map[int32]int64{}}
+		*r = retriedCommits{time.Now(), map[partition]int64{}}
 	}
 	p := q.Topics[0].Partitions[0]
+	first := partition{q.Topics[0].Topic, p.Partition}
 	if time.Since(r.since) < firstBatchWait && len(r.offsets) < identity.MaxLanes {
-		r.offsets[p.Partition] = p.Offset
+		r.offsets[first] = p.Offset
 	}
-	offset, ok := r.offsets[p.Partition]
+	offset, ok := r.offsets[first]
 	return ok && offset == p.Offset && time.Since(r.since) < retriesLast
 }
 

@@ -4,14 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kerr"
-
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
@@ -25,45 +20,59 @@ func (c call) key(group, id string) consumer.Key {
 }
 
 // join adds a consumer. It waits for the cluster only if the last configuration known would refuse it.
-func (c call) join(ctx context.Context, spec consumer.Spec, topics []string) (*consumer.Consumer, error) {
+func (c call) join(ctx context.Context, spec consumer.Spec, subscription consumer.Subscription) (*consumer.Consumer, error) {
 	if err := cmp.Or(c.checkCaller(), c.catalog.follow(ctx)); err != nil {
 		return nil, err
 	}
-	g, err := c.catalog.info.peek().group(spec.Group)
-	if err != nil || !slices.Equal(topics, []string{g.Topic}) {
-		g, err = c.catalog.group(ctx, spec.Group)
+	v := c.catalog.info.peek()
+	g, err := v.group(spec.Group)
+	if err != nil || checkSubscription(spec.Group, g.AllTopics(), v.topicsOf(subscription)) != nil {
+		if v, err = c.catalog.cluster(ctx); err != nil {
+			return nil, err
+		}
+		g, err = v.group(spec.Group)
 	}
+	subscribed := v.topicsOf(subscription)
 	if errors.Is(err, tallylog.ErrNotFound) && c.UnknownGroups != Refuse {
-		g, err = c.makeGroup(ctx, spec.Group, topics)
+		g, err = c.makeGroup(ctx, spec.Group, subscribed)
 	}
 	if err != nil {
 		return nil, err
 	}
-	spec.GroupName, spec.Topic = g.Name, g.Topic
+	spec.GroupName, spec.Topics = g.Name, g.AllTopics()
 	spec.Admit = func(ctx context.Context) error { return c.catalog.admit(ctx, g) }
-	if err := cmp.Or(checkSubscription(spec, topics), c.mayRead(g.Topic)); err != nil {
+	if err := cmp.Or(checkSubscription(spec.Group, spec.Topics, subscribed), c.mayRead(spec.Topics...)); err != nil {
 		return nil, err
 	}
-	return c.consumers.Join(spec)
+	return c.consumers.Join(spec, subscription)
 }
 
-// find returns the consumer that a request says it is from. The request may say what that subscribes to.
-func (c call) find(group, id string, topics ...string) (*consumer.Consumer, error) {
+// find returns the consumer that a request says it is from.
+func (c call) find(group, id string) (*consumer.Consumer, error) {
 	if c.catalog.accepted() != nil {
 		c.consumers.LeaveAll() // joining again will tell each client why
 	}
-	member, err := c.consumers.Find(c.key(group, id))
-	if err == nil && len(topics) > 0 {
-		err = checkSubscription(member.Spec, topics)
-	}
-	return member, err
+	return c.consumers.Find(c.key(group, id))
 }
 
-func checkSubscription(spec consumer.Spec, topics []string) error {
-	if !slices.Equal(topics, []string{spec.Topic}) {
-		return fmt.Errorf("consumers of group %q must subscribe to topic %q and no other: %w", spec.Group, spec.Topic, kerr.InconsistentGroupProtocol)
+// resubscribe is find for a request that may change a subscription. A pattern can also come to match a new topic.
+// A consumer that is refused leaves at once, or its lanes would wait for its session to end.
+func (c call) resubscribe(group, id string, names []string, pattern *string) (*consumer.Consumer, error) {
+	member, err := c.find(group, id)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	var v *view
+	subscription, err := subscribing(member.Subscription(), names, pattern)
+	if subscription.Pattern != nil {
+		v, _ = c.catalog.info.latest(time.Now().Add(-configMaxAge))
+	}
+	if err = cmp.Or(err, checkSubscription(group, member.Topics, v.topicsOf(subscription))); err != nil {
+		member.Leave()
+		return nil, err
+	}
+	member.Subscribe(subscription)
+	return member, nil
 }
 
 // attend keeps a consumer alive during one of its requests, until the function that it returns is called.
@@ -88,9 +97,4 @@ func (c call) leave(group, id string) error {
 		member.Leave()
 	}
 	return err
-}
-
-// onlyLanes drops the numbers that no lane can have. A consumer may be granted one of a split that is news to the catalog.
-func onlyLanes(lanes []int32) []int32 {
-	return slices.DeleteFunc(lanes, func(lane int32) bool { return lane < 0 || lane >= identity.MaxLanes })
 }

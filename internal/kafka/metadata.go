@@ -97,9 +97,11 @@ func (t *topic) shown(bound int) (partitions int32) {
 }
 
 // mayRead keeps a reader from taking the partitions that it is shown for the whole topic.
-func (g *Gateway) mayRead(topic string) error {
-	if g.Partitions[topic] > 0 {
-		return fmt.Errorf("this gateway has --partitions for topic %s, so it is only for its producers: %w", topic, kerr.TopicAuthorizationFailed)
+func (g *Gateway) mayRead(topics ...string) error {
+	for _, topic := range topics {
+		if g.Partitions[topic] > 0 {
+			return fmt.Errorf("this gateway has --partitions for topic %s, so it is only for its producers: %w", topic, kerr.TopicAuthorizationFailed)
+		}
 	}
 	return nil
 }
@@ -109,6 +111,9 @@ func (c call) findCoordinator(ctx context.Context, q *kmsg.FindCoordinatorReques
 		return errTransactions
 	}
 	// Of a classic consumer's requests, only this one's answer has room for a reason. In an outage, the join gives the refusal.
+	if err := c.untoldReason(q.CoordinatorKey); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	if _, err := c.catalog.group(ctx, q.CoordinatorKey); errors.Is(err, tallylog.ErrNotFound) && c.UnknownGroups == Refuse {

@@ -43,7 +43,6 @@ type meaning struct {
 // group is what a group.id stands for.
 type group struct {
 	*tallylog.GroupConfig
-	topic *topic
 	asked groupID
 }
 
@@ -60,10 +59,8 @@ func (c *catalog) group(ctx context.Context, id string) (group, error) {
 func (v *view) group(id string) (group, error) {
 	asked := parseGroupID(id)
 	for _, name := range []string{asked.name, v.member + "/" + asked.name} {
-		if i := slices.IndexFunc(v.Groups, func(g tallylog.GroupConfig) bool { return g.Name == name }); i >= 0 && len(v.Groups[i].Topics) > 0 {
-			return group{}, fmt.Errorf("group %s works on several topics, which Kafka consumers cannot: use a Go worker, or tallylog consume: %w", name, kerr.InvalidGroupID)
-		} else if i >= 0 {
-			return group{&v.Groups[i], v.topics[v.Groups[i].Topic], asked}, nil
+		if i := slices.IndexFunc(v.Groups, func(g tallylog.GroupConfig) bool { return g.Name == name }); i >= 0 {
+			return group{&v.Groups[i], asked}, nil
 		}
 	}
 	if asked.pinned { // so it is neither made nor passed over

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tallyway/tallylog/internal/kafka/consumer"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
 
@@ -67,9 +68,12 @@ func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *km
 
 // hearFromOpener keeps a consumer alive while it asks about its new lanes. sarama's heartbeats wait behind those questions.
 func (c call) hearFromOpener(topic string, lane int32) {
-	if c.member != nil && c.member.Topic == topic {
+	if c.member == nil {
+		return
+	}
+	if strand, ok := consumer.Strand(c.member.Topics, topic, lane); ok {
 		c.member.Do(func(state *groups.Consumer, now time.Time) {
-			if state.Opening(lane) {
+			if state.Opening(strand) {
 				state.Heard(now, c.number)
 			}
 		})

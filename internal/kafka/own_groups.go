@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 )
 
 // UnknownGroups says what comes of a group.id that names no group.
@@ -33,12 +35,12 @@ func (c call) makeGroup(ctx context.Context, id string, topics []string) (group,
 		return group{}, err
 	} else if deleted {
 		return group{}, fmt.Errorf("the members deleted group %s, and a new one would repeat its events: %w", id, kerr.InvalidGroupID)
-	} else if len(topics) != 1 {
-		return group{}, fmt.Errorf("a group has just one topic: %w", kerr.InconsistentGroupProtocol)
-	} else if err := c.mayRead(topics[0]); err != nil {
+	} else if len(topics) == 0 || len(topics) > lane.MaxGroupTopics {
+		return group{}, coded{fmt.Errorf("a group has 1 to %d topics, but this consumer subscribes to %s", lane.MaxGroupTopics, listTopics(topics)), errSubscription}
+	} else if err := c.mayRead(topics...); err != nil {
 		return group{}, err
 	}
-	config := tallylog.GroupConfig{Name: id, Topic: topics[0]}
+	config := tallylog.GroupConfig{Name: id, Topics: topics}
 	if identity.OwnerOf(id) == "" {
 		config.Name = c.catalog.client.Member() + "/" + id
 	}
@@ -63,19 +65,20 @@ func (c call) makeGroup(ctx context.Context, id string, topics []string) (group,
 }
 
 func (c call) createGroup(ctx context.Context, config tallylog.GroupConfig) error {
-	var start []uint64
-	if c.UnknownGroups == FromEnd {
-		lanes, err := c.catalog.client.DescribeTopic(ctx, config.Topic)
+	var ends [][]uint64
+	for i := 0; c.UnknownGroups == FromEnd && i < len(config.Topics); i++ {
+		lanes, err := c.catalog.client.DescribeTopic(ctx, config.Topics[i])
 		if err != nil {
 			return err
 		}
+		ends = append(ends, nil)
 		for _, l := range lanes {
-			start = append(start, l.End)
+			ends[i] = append(ends[i], l.End)
 		}
 	}
-	err := c.catalog.client.Admin().ApplyOwn(ctx, tallylog.CreateGroup(config, start))
+	err := c.catalog.client.Admin().ApplyOwn(ctx, tallylog.CreateGroup(config, lane.Joined(ends)))
 	if err == nil {
-		c.Log.Warn("made a group for an unknown group.id", "group", config.Name, "topic", config.Topic, "client", c.clientID, "from", c.origin)
+		c.Log.Warn("made a group for an unknown group.id", "group", config.Name, "topic", strings.Join(config.Topics, ","), "client", c.clientID, "from", c.origin)
 	}
 	return err
 }

@@ -24,7 +24,7 @@ type fetches struct {
 	stopIdle func()
 	ends     map[*topic]*ends
 	outside  map[topicLane]outing
-	rejected map[string]*cached[[]tallylog.Position] // by group
+	rejected map[groupTopic]*cached[[]tallylog.Position]
 	traces   map[*topic]*cached[bool]
 	readers  map[*topic]*reader
 	tickets  map[*topic]*ticket
@@ -75,7 +75,7 @@ func newFetches(clients *pool.Pool, room *backlogRoom) *fetches {
 	f := &fetches{
 		clients: clients, room: room, woken: make(chan struct{}, 1), idle: context.Background(), stopIdle: func() {},
 		ends: map[*topic]*ends{}, readers: map[*topic]*reader{}, tickets: map[*topic]*ticket{}, behind: map[*topic]int64{},
-		outside: map[topicLane]outing{}, rejected: map[string]*cached[[]tallylog.Position]{}, traces: map[*topic]*cached[bool]{},
+		outside: map[topicLane]outing{}, rejected: map[groupTopic]*cached[[]tallylog.Position]{}, traces: map[*topic]*cached[bool]{},
 	}
 	f.again = time.AfterFunc(0, f.wake)
 	return f

@@ -26,6 +26,14 @@ var (
 // that every client knows and shows: OFFSET_OUT_OF_RANGE would make it jump in silence.
 var unreadable = kerr.TopicAuthorizationFailed
 
+// coded is a refusal whose message has only the reason, since the words that go with its code would mislead.
+type coded struct {
+	error
+	code *kerr.Error
+}
+
+func (c coded) Unwrap() []error { return []error{c.code, c.error} }
+
 func (t translation) of(err error) *kerr.Error {
 	if exact, ok := errors.AsType[*kerr.Error](err); ok {
 		return exact

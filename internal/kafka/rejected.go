@@ -11,18 +11,18 @@ import (
 
 // A grant stops short of the next event that the members have rejected. A consumer that goes back could still reach an earlier one.
 
-// rejected returns the events that the members have voted a group past.
-func (c *catalog) rejected(ctx context.Context, group string) (all []tallylog.Position, _ error) {
+// rejected returns the events that the members have voted a group past, in one of its topics.
+func (c *catalog) rejected(ctx context.Context, group, topic string) (all []tallylog.Position, _ error) {
 	if _, err := c.cluster(ctx); err != nil {
 		return nil, err
 	}
-	for _, r := range identity.BoundsOf(blocking.Of(c.client).Cluster().Group(group)).Rejections {
+	for _, r := range c.boundsOf(group, topic).Rejections {
 		all = append(all, tallylog.Position{Lane: int(r.Lane), Offset: r.Offset})
 	}
-	if len(all) < identity.MaxVotedRejections { // so none has been taken off the list
+	if len(identity.BoundsOf(blocking.Of(c.client).Cluster().Group(group)).Rejections) < identity.MaxVotedRejections { // so none has been taken off the list
 		return all, nil
 	}
-	for r, err := range c.client.Rejected(ctx, tallylog.HistoryFilter{Group: group}) {
+	for r, err := range c.client.Rejected(ctx, tallylog.HistoryFilter{Group: group, Topic: topic}) {
 		if err != nil {
 			return nil, err
 		}
@@ -33,14 +33,17 @@ func (c *catalog) rejected(ctx context.Context, group string) (all []tallylog.Po
 	return all, nil
 }
 
+type groupTopic struct{ group, topic string }
+
 // shortOfRejected cuts some events that a group has committed.
 func (c call) shortOfRejected(w wanted, group string, events []tallylog.Record) ([]tallylog.Record, error) {
-	if c.fetches.rejected[group] == nil {
-		c.fetches.rejected[group] = &cached[[]tallylog.Position]{timeout: c.Timeout, ask: func(ctx context.Context) ([]tallylog.Position, error) {
-			return c.catalog.rejected(ctx, group)
+	of := groupTopic{group, w.topic.name}
+	if c.fetches.rejected[of] == nil {
+		c.fetches.rejected[of] = &cached[[]tallylog.Position]{timeout: c.Timeout, ask: func(ctx context.Context) ([]tallylog.Position, error) {
+			return c.catalog.rejected(ctx, of.group, of.topic)
 		}}
 	}
-	rejected, asking := c.fetches.rejected[group].latest(c.fetches.endsOf(w.topic).heldSince)
+	rejected, asking := c.fetches.rejected[of].latest(c.fetches.endsOf(w.topic).heldSince)
 	if asking != nil {
 		c.fetches.again.Reset(strayPoll)
 		return nil, nil

@@ -271,7 +271,9 @@ func (r *rig) propose(changes ...tallylog.Change) {
 }
 
 // stored returns all that the topic holds, as the Go client reads it.
-func (r *rig) stored() (records []tallylog.Record) {
+func (r *rig) stored() []tallylog.Record { return r.storedIn(topic) }
+
+func (r *rig) storedIn(topic string) (records []tallylog.Record) {
 	for record, err := range r.client.Read(r.Context(), tallylog.Span{Topic: topic, UntilEnd: true}) {
 		records = append(records, must(record, err)(r))
 	}
@@ -279,7 +281,9 @@ func (r *rig) stored() (records []tallylog.Record) {
 }
 
 // fill appends events to a lane with the Go client.
-func (r *rig) fill(lane int, events ...tallylog.Event) {
+func (r *rig) fill(lane int, events ...tallylog.Event) { r.fillIn(topic, lane, events...) }
+
+func (r *rig) fillIn(topic string, lane int, events ...tallylog.Event) {
 	p := must(r.client.OpenProducer(r.Context(), ""))(r)
 	for _, e := range events {
 		e.Topic, e.Lane = topic, &lane

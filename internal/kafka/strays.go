@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,6 +63,12 @@ func (f fence) left(number int, offset uint64) uint64 {
 	return stop - offset
 }
 
+// boundsOf returns those that a group has in one of its topics.
+func (c *catalog) boundsOf(group, topic string) *wire.GroupBounds {
+	cluster := blocking.Of(c.client).Cluster()
+	return identity.BoundsOf(identity.PartOf(cluster.Group(group), wire.TopicID(cluster.TopicNamed(topic).GetId())))
+}
+
 // fences returns those of a topic's groups in which the profile may work.
 func (c *catalog) fences(ctx context.Context, topic string) ([]*fence, error) {
 	v, err := c.cluster(ctx)
@@ -72,15 +79,15 @@ func (c *catalog) fences(ctx context.Context, topic string) ([]*fence, error) {
 	var asking errgroup.Group
 	asking.SetLimit(groupsAtOnce)
 	for _, g := range v.Groups {
-		if g.Topic != topic || !c.mayWork(g.Name) {
+		if !slices.Contains(g.AllTopics(), topic) || !c.mayWork(g.Name) {
 			continue
 		}
-		f := &fence{bounds: identity.BoundsOf(blocking.Of(c.client).Cluster().Group(g.Name)), lasts: redialWait + g.HandoffDeadline.Duration}
+		f := &fence{bounds: c.boundsOf(g.Name, topic), lasts: redialWait + g.HandoffDeadline.Duration}
 		fences = append(fences, f)
 		asking.Go(func() error {
 			info, err := c.client.DescribeGroup(ctx, g.Name)
 			if err == nil {
-				f.lanes = info.Lanes
+				f.lanes = info.In(topic).Lanes
 			} else if !errors.Is(err, tallylog.ErrNotFound) {
 				return err
 			}

@@ -11,7 +11,18 @@ import (
 )
 
 // Alike is the consumers of one topic that share a caller, and so cannot be told apart by their fetches. All are of one group.
-type Alike []*Consumer
+type Alike []ofTopic
+
+// ofTopic is a consumer, as a fetch of one of its topics finds it.
+type ofTopic struct {
+	*Consumer
+	topic string
+}
+
+func (c ofTopic) strand(lane int32) int32 {
+	strand, _ := Strand(c.Topics, c.topic, lane)
+	return strand
+}
 
 // Claim is how a fetch of one lane from an offset is to be served.
 type Claim struct {
@@ -33,7 +44,7 @@ type Claim struct {
 
 	lane   int32
 	offset uint64
-	owners []*Consumer
+	owners Alike
 }
 
 // Claim judges a fetch, and has wake told when its events or its standing may have changed.
@@ -41,12 +52,13 @@ func (all Alike) Claim(lane int32, offset uint64, wake chan<- struct{}) Claim {
 	claim := Claim{Left: math.MaxUint64, Portion: math.MaxInt, lane: lane, offset: offset}
 	for _, c := range all {
 		c.mu.Lock()
-		l := c.held[int(lane)]
+		strand := c.strand(lane)
+		l := c.held[strand]
 		if l != nil {
 			c.bell.notify(wake) // first, so that no change is missed
 		}
-		standing := c.state.Standing(lane, l != nil && l.Leased())
-		if stop, ok := c.stops[lane]; ok && standing != groups.Outside {
+		standing := c.state.Standing(strand, l != nil && l.Leased())
+		if stop, ok := c.stops[strand]; ok && standing != groups.Outside {
 			claim.Left = min(claim.Left, stop-min(offset, stop))
 		}
 		if claim.Standing = max(claim.Standing, standing); standing == groups.Owner {
@@ -66,7 +78,7 @@ func (all Alike) Claim(lane int32, offset uint64, wake chan<- struct{}) Claim {
 func (all Alike) Earliest(lane int32, start uint64) uint64 {
 	for _, c := range all {
 		c.mu.Lock()
-		if l := c.held[int(lane)]; l != nil {
+		if l := c.held[c.strand(lane)]; l != nil {
 			start = min(start, l.Committed())
 		}
 		c.mu.Unlock()
@@ -75,7 +87,7 @@ func (all Alike) Earliest(lane int32, start uint64) uint64 {
 }
 
 // add takes an owner. There can be two, just as the lane moves from one to the other.
-func (claim *Claim) add(c *Consumer, l *tallylog.HeldLane) {
+func (claim *Claim) add(c ofTopic, l *tallylog.HeldLane) {
 	claim.owners, claim.Epochs = append(claim.owners, c), claim.Epochs+l.Epoch
 	if c.portion.most > 0 {
 		claim.Portion = min(claim.Portion, c.portion.most)
@@ -85,7 +97,7 @@ func (claim *Claim) add(c *Consumer, l *tallylog.HeldLane) {
 	switch start := l.Start(); {
 	case start > claim.offset && uncommitted:
 		claim.Passed = l
-	case start <= claim.offset && c.state.Follows(claim.lane, claim.offset) && (claim.Source == nil || start > claim.Source.Start()):
+	case start <= claim.offset && c.state.Follows(c.strand(claim.lane), claim.offset) && (claim.Source == nil || start > claim.Source.Start()):
 		claim.Source = l
 	}
 }
@@ -93,7 +105,7 @@ func (claim *Claim) add(c *Consumer, l *tallylog.HeldLane) {
 // SendBack has the owners start the lane again from its committed offset.
 func (claim *Claim) SendBack() {
 	for _, c := range claim.owners {
-		c.Do(func(state *groups.Consumer, now time.Time) { state.SendBack(now, claim.lane) })
+		c.Do(func(state *groups.Consumer, now time.Time) { state.SendBack(now, c.strand(claim.lane)) })
 	}
 }
 
@@ -102,10 +114,10 @@ func (claim *Claim) Admit(connection uint64, allowSkips bool) (_ bool, err error
 	if len(claim.owners) == 0 {
 		return true, nil
 	}
-	claim.owners = slices.DeleteFunc(claim.owners, func(c *Consumer) bool {
+	claim.owners = slices.DeleteFunc(claim.owners, func(c ofTopic) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		admitted, refusal := c.state.Admit(time.Now(), connection, claim.lane, claim.offset, allowSkips)
+		admitted, refusal := c.state.Admit(time.Now(), connection, c.strand(claim.lane), claim.offset, allowSkips)
 		err = cmp.Or(err, refusal)
 		return !admitted
 	})
@@ -120,8 +132,8 @@ func (claim *Claim) Admit(connection uint64, allowSkips bool) (_ bool, err error
 func (claim *Claim) Send(connection uint64, allowSkips bool, count int) (sent bool) {
 	for _, c := range claim.owners {
 		c.mu.Lock()
-		if admitted, _ := c.state.Admit(time.Now(), connection, claim.lane, claim.offset, allowSkips); admitted {
-			c.state.Sent(connection, claim.lane, claim.offset, claim.offset+uint64(count))
+		if admitted, _ := c.state.Admit(time.Now(), connection, c.strand(claim.lane), claim.offset, allowSkips); admitted {
+			c.state.Sent(connection, c.strand(claim.lane), claim.offset, claim.offset+uint64(count))
 			sent = true
 		}
 		c.mu.Unlock()

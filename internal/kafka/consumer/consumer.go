@@ -28,17 +28,18 @@ type Consumer struct {
 	bell       bell
 	stopWorker func()
 
-	mu      sync.Mutex
-	state   *groups.Consumer
-	holder  *tallylog.Holder           // nil until the cluster has let it in
-	refusal error                      // why it has not
-	held    map[int]*tallylog.HeldLane // as the state last heard
-	stops   map[int32]uint64           // where each lane's last epoch had to stop
-	portion portion
-	expiry  *time.Timer
-	waiting int // requests, behind which its heartbeats may be queued
-	singles int // commits of one event that left others waiting, since the last of more
-	left    bool
+	mu           sync.Mutex
+	state        *groups.Consumer
+	holder       *tallylog.Holder // nil until the cluster has let it in
+	refusal      error            // why it has not
+	subscription Subscription
+	held         map[int32]*tallylog.HeldLane // by strand, as the state last heard
+	stops        map[int32]uint64             // where each lane's last epoch had to stop
+	portion      portion
+	expiry       *time.Timer
+	waiting      int // requests, behind which its heartbeats may be queued
+	singles      int // commits of one event that left others waiting, since the last of more
+	left         bool
 }
 
 // work runs the worker until ctx ends.
@@ -68,9 +69,13 @@ func (c *Consumer) hold(ctx context.Context, client *tallylog.Client) (*tallylog
 	if err := c.Admit(ctx); err != nil {
 		return nil, err
 	}
-	keepTrace(ctx, client, topicTrace(c.Topic, c.ClientID))
+	var tracing sync.WaitGroup
+	for _, topic := range c.Topics {
+		tracing.Go(func() { keepTrace(ctx, client, topicTrace(topic, c.ClientID)) })
+	}
+	tracing.Wait()
 	name := strings.ToValidUTF8(c.ClientID[:min(len(c.ClientID), tallylog.MaxWorkerName)], "?")
-	return client.Hold(ctx, tallylog.HolderConfig{Group: c.GroupName, Topic: c.Topic, Name: name, OnChange: c.follow, OnEvents: c.bell.ring})
+	return client.Hold(ctx, tallylog.HolderConfig{Group: c.GroupName, Topics: c.Topics, Name: name, OnChange: c.follow, OnEvents: c.bell.ring})
 }
 
 // follow tells the state what the worker now holds.
@@ -80,11 +85,14 @@ func (c *Consumer) follow() {
 		if c.holder == nil {
 			return
 		}
-		c.held = c.holder.Lanes()
 		lanes := make([]groups.Held, 0, len(c.held))
-		for number, l := range c.held {
-			c.stops[int32(number)] = l.Left(0)
-			lanes = append(lanes, groups.Held{Lane: int32(number), Epoch: l.Epoch, Committed: l.Committed(), Wanted: l.Wanted()})
+		clear(c.held)
+		for topic, held := range c.holder.LanesByTopic() {
+			for number, l := range held {
+				strand, _ := Strand(c.Topics, topic, int32(number))
+				c.held[strand], c.stops[strand] = l, l.Left(0)
+				lanes = append(lanes, groups.Held{Lane: strand, Epoch: l.Epoch, Committed: l.Committed(), Wanted: l.Wanted()})
+			}
 		}
 		state.Hold(lanes)
 	})
@@ -96,11 +104,25 @@ func (c *Consumer) Do(event func(state *groups.Consumer, now time.Time)) {
 	defer c.mu.Unlock()
 	event(c.state, time.Now())
 	for _, number := range c.state.Releases() {
-		c.held[int(number)].Release()
+		c.held[number].Release()
 	}
 	if !c.left {
 		c.expiry.Reset(time.Until(c.state.Deadline()))
 	}
+}
+
+// Subscription returns the last that was accepted.
+func (c *Consumer) Subscription() Subscription {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.subscription
+}
+
+// Subscribe takes one that comes to the same topics.
+func (c *Consumer) Subscribe(s Subscription) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.subscription = s
 }
 
 // Attend keeps the consumer alive during a request that came on a connection, until the function that it returns is called.
@@ -171,13 +193,13 @@ func (c *Consumer) AwaitWorker(ctx context.Context) error {
 // saves a classic client from waiting a whole heartbeat for it.
 func (c *Consumer) AwaitFirstLanes(ctx context.Context) { _ = c.await(ctx, c.state.Started) }
 
-// Committed returns the group's offsets for some lanes, if the consumer owns them all.
+// Committed returns the group's offsets for some strands, if the consumer owns them all.
 func (c *Consumer) Committed(lanes []int32) (offsets map[int32]uint64, ok bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	offsets = map[int32]uint64{}
 	for _, number := range lanes {
-		l := c.held[int(number)]
+		l := c.held[number]
 		if l == nil || !l.Leased() {
 			return nil, false
 		}
@@ -194,7 +216,7 @@ type Commit struct {
 	rejected []tallylog.Gap
 }
 
-// Commit starts to commit a lane's offset.
+// Commit starts to commit a strand's offset.
 func (c *Consumer) Commit(generation, number int32, offset uint64, allowSkips bool) (*Commit, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -205,7 +227,7 @@ func (c *Consumer) Commit(generation, number int32, offset uint64, allowSkips bo
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", err, kerr.PolicyViolation)
 	}
-	commit := &Commit{Order: order, consumer: c, lane: c.held[int(number)]}
+	commit := &Commit{Order: order, consumer: c, lane: c.held[number]}
 	for _, span := range order.Rejected {
 		commit.rejected = append(commit.rejected, tallylog.Gap(span))
 	}

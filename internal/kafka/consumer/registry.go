@@ -7,12 +7,16 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/host/account"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
@@ -38,11 +42,27 @@ type Spec struct {
 	Key
 	groups.Timeouts
 	// GroupName is the cluster's name for the client's Group.
-	GroupName, Topic string
+	GroupName string
+	Topics    []string
 	// Admit says whether Group may stand for the group that has that name now.
 	Admit func(context.Context) error
 	// Lost is the answer to a commit of a lane that is not its own, which differs by protocol.
 	Lost *kerr.Error
+}
+
+// Subscription is what a client has asked for. Only under KIP-848 does it leave a pattern to the gateway.
+type Subscription struct {
+	Names   []string
+	Pattern *regexp.Regexp
+}
+
+// Strand returns the name that the state of a consumer of some topics has for a partition. If it can have none, that is -1.
+func Strand(topics []string, topic string, partition int32) (_ int32, ok bool) {
+	place := slices.Index(topics, topic)
+	if place < 0 || partition < 0 || partition >= identity.MaxLanes {
+		return -1, false
+	}
+	return int32(lane.Strand(place, uint32(partition))), true
 }
 
 type reading struct {
@@ -67,25 +87,31 @@ func NewRegistry(clients *pool.Pool) *Registry {
 }
 
 // Join adds a consumer, in place of any with its key. It does not wait for the cluster to let its worker in.
-func (r *Registry) Join(spec Spec) (*Consumer, error) {
+func (r *Registry) Join(spec Spec, subscription Subscription) (*Consumer, error) {
 	if spec.ID == "" {
 		spec.ID = rand.Text()
 	}
 	r.joining.Lock()
 	defer r.joining.Unlock()
-	if err := r.checkGroup(spec); err != nil {
-		return nil, err
+	for _, topic := range spec.Topics {
+		if err := r.checkGroup(spec, topic); err != nil {
+			return nil, err
+		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Consumer{Spec: spec, registry: r, stopWorker: cancel, stops: map[int32]uint64{}, state: groups.New(time.Now(), spec.Timeouts)}
+	c := &Consumer{Spec: spec, registry: r, stopWorker: cancel, held: map[int32]*tallylog.HeldLane{}, stops: map[int32]uint64{}, subscription: subscription}
+	c.state = groups.New(time.Now(), spec.Timeouts, len(spec.Topics))
 	c.mu.Lock()
 	c.expiry = time.AfterFunc(spec.Session, c.expire)
 	c.mu.Unlock()
 
 	r.mu.Lock()
 	replaced, full := r.consumers[spec.Key], len(r.consumers) >= maxConsumers
-	of := reading{spec.Caller, spec.Topic}
-	r.consumers[spec.Key], r.alike[of] = c, append(slices.Clip(r.alike[of]), c)
+	r.consumers[spec.Key] = c
+	for _, topic := range spec.Topics {
+		of := reading{spec.Caller, topic}
+		r.alike[of] = append(slices.Clip(r.alike[of]), ofTopic{c, topic})
+	}
 	r.mu.Unlock()
 	if replaced != nil {
 		replaced.Leave()
@@ -98,8 +124,8 @@ func (r *Registry) Join(spec Spec) (*Consumer, error) {
 }
 
 // checkGroup keeps a caller to one group of a topic, since a fetch does not say which it is for.
-func (r *Registry) checkGroup(spec Spec) (err error) {
-	for _, other := range r.Of(spec.Caller, spec.Topic) {
+func (r *Registry) checkGroup(spec Spec, topic string) (err error) {
+	for _, other := range r.Of(spec.Caller, topic) {
 		switch {
 		case other.GroupName == spec.GroupName:
 		case other.failure() != nil:
@@ -108,7 +134,7 @@ func (r *Registry) checkGroup(spec Spec) (err error) {
 			err = fmt.Errorf("a consumer of group %s with this client.id has hung up, and may yet come back: %w", other.GroupName, kerr.CoordinatorLoadInProgress)
 		default:
 			return fmt.Errorf("give this consumer a client.id of its own: one of group %s also reads topic %s as %q from this host, and their fetches cannot be told apart: %w",
-				other.GroupName, spec.Topic, spec.ClientID, kerr.GroupAuthorizationFailed)
+				other.GroupName, topic, spec.ClientID, kerr.GroupAuthorizationFailed)
 		}
 	}
 	return err
@@ -120,9 +146,11 @@ func (r *Registry) remove(c *Consumer) {
 	if r.consumers[c.Key] == c {
 		delete(r.consumers, c.Key)
 	}
-	of := reading{c.Caller, c.Topic}
-	if r.alike[of] = slices.DeleteFunc(slices.Clone(r.alike[of]), func(other *Consumer) bool { return other == c }); len(r.alike[of]) == 0 {
-		delete(r.alike, of)
+	for _, topic := range c.Topics {
+		of := reading{c.Caller, topic}
+		if r.alike[of] = slices.DeleteFunc(slices.Clone(r.alike[of]), func(other ofTopic) bool { return other.Consumer == c }); len(r.alike[of]) == 0 {
+			delete(r.alike, of)
+		}
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	strands "github.com/tallyway/tallylog/internal/format/lane"
 )
 
 const (
@@ -90,7 +92,7 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 	switch {
 	case order.Behind && !l.fetched:
 		// Only a tool does that. A consumer's commits may come out of order, and it may seek back.
-		return Order{}, fmt.Errorf("%w, and that of lane %d is %d", ErrRewind, number, l.Committed)
+		return Order{}, fmt.Errorf("%w, and that of lane %d is %d", ErrRewind, strands.NumberOf(uint32(number)), l.Committed)
 	case offset <= missing:
 		return order, nil
 	case l.refusedAt == nil || *l.refusedAt < l.Committed:
@@ -112,7 +114,7 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 		return order, nil
 	}
 	c.SendBack(now, number)
-	return Order{}, fmt.Errorf("%w, from offset %d of lane %d: %s", ErrSkip, missing, number, why)
+	return Order{}, fmt.Errorf("%w, from offset %d of lane %d: %s", ErrSkip, missing, strands.NumberOf(uint32(number)), why)
 }
 
 // Uncommitted returns how many events below an offset the caller had been sent, and had yet to commit when the worker last held the lane.

@@ -5,6 +5,9 @@
 // the lane. A caller is a certificate, a host, a process and a client id, and works in one of a topic's groups. So a commit comes
 // from the lane's owner, and passes only events that one of its caller's connections was sent, or that are listed as rejected.
 //
+// In a group of several topics, each "lane" here is a strand, as package lane numbers them. A client is given all
+// the strands of a lane or none, and the worker hands a lane back only once the client has let go of them all.
+//
 // It is a pure core, with no goroutine, clock or dependence on map order. The caller makes one call at a
 // time, and after any call that changes lanes, hands back those that Releases returns.
 package groups
@@ -13,11 +16,14 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	strands "github.com/tallyway/tallylog/internal/format/lane"
 )
 
 // Consumer is one member of a Kafka group.
 type Consumer struct {
 	life
+	topics     int
 	lanes      map[int32]*lane // all that its worker has held, or its client has claimed
 	generation int32
 	// assigned is the assignment of that generation. It is nil until a classic client has asked for it.
@@ -52,15 +58,15 @@ type lane struct {
 // granted reports whether the client's position in the lane is one that it may commit.
 func (l *lane) granted() bool { return l.Epoch != 0 && l.grantedIn == l.Epoch }
 
-// due reports whether the client should have the lane. One that it has without a grant is left out
+// due reports whether the client should have the lane, as far as this strand goes. One that it has without a grant is left out
 // until it has let go, so that it starts again from the committed offset.
 func (l *lane) due() bool {
 	return l.Epoch != 0 && !l.Wanted && !l.withheld && (l.granted() && !l.recalled || !l.claimed)
 }
 
-// New returns a consumer with no lanes.
-func New(now time.Time, timeouts Timeouts) *Consumer {
-	return &Consumer{life: life{Timeouts: timeouts, heard: now, beat: usualBeat}, lanes: map[int32]*lane{}, generation: 1, assigned: []int32{}}
+// New returns a consumer of so many topics, with no lanes.
+func New(now time.Time, timeouts Timeouts, topics int) *Consumer {
+	return &Consumer{life: life{Timeouts: timeouts, heard: now, beat: usualBeat}, topics: topics, lanes: map[int32]*lane{}, generation: 1, assigned: []int32{}}
 }
 
 func (c *Consumer) lane(number int32) *lane {
@@ -82,6 +88,21 @@ func (c *Consumer) numbers(holds func(*lane) bool) []int32 {
 	return numbers
 }
 
+// inEveryTopic reports whether something holds for all the strands of one's lane.
+func (c *Consumer) inEveryTopic(l *lane, holds func(*lane) bool) bool {
+	if c.topics == 1 {
+		return holds(l)
+	}
+	for place := range c.topics {
+		if other := c.lanes[int32(strands.Strand(place, strands.NumberOf(uint32(l.Lane))))]; other == nil || !holds(other) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Consumer) due(l *lane) bool { return c.inEveryTopic(l, (*lane).due) }
+
 // Hold takes all the lanes that the worker now has.
 func (c *Consumer) Hold(lanes []Held) {
 	for _, l := range c.lanes {
@@ -100,7 +121,8 @@ func (c *Consumer) Started() bool { return c.started }
 
 // Releases returns the wanted lanes from which the client can have nothing more to commit.
 func (c *Consumer) Releases() []int32 {
-	return c.numbers(func(l *lane) bool { return l.Epoch != 0 && l.Wanted && (!l.claimed || !l.granted()) })
+	done := func(l *lane) bool { return l.Epoch != 0 && l.Wanted && (!l.claimed || !l.granted()) }
+	return c.numbers(func(l *lane) bool { return c.inEveryTopic(l, done) })
 }
 
 // claim notes that the client has let go of all but some lanes.
@@ -115,9 +137,9 @@ func (c *Consumer) claim(lanes []int32) {
 
 // assign grants the lanes that are due, in the present generation.
 func (c *Consumer) assign(now time.Time) {
-	c.assigned, c.started = c.numbers((*lane).due), true
+	c.assigned, c.started = c.numbers(c.due), true
 	for _, l := range c.lanes {
-		if l.due() && !l.claimed {
+		if _, due := slices.BinarySearch(c.assigned, l.Lane); due && !l.claimed {
 			if !l.granted() {
 				l.grantedIn, l.since = l.Epoch, c.generation
 			}
@@ -134,7 +156,7 @@ func (c *Consumer) assign(now time.Time) {
 }
 
 func (c *Consumer) settled() bool {
-	return len(c.numbers(func(l *lane) bool { return l.withheld || l.due() != l.claimed })) == 0
+	return len(c.numbers(func(l *lane) bool { return l.withheld || c.due(l) != l.claimed })) == 0
 }
 
 // Rejoin starts a classic rebalance, in which the client has let go of all but the
@@ -174,7 +196,7 @@ func (c *Consumer) Reconcile(now time.Time, seen int32, owned []int32) (lanes []
 	if seen == c.generation {
 		// It may yet take up a lane that it was sent and has not reported.
 		c.claim(slices.Concat(c.reported, c.assigned))
-		if !slices.Equal(c.assigned, c.numbers((*lane).due)) {
+		if !slices.Equal(c.assigned, c.numbers(c.due)) {
 			c.generation++
 		}
 		c.assign(now)

@@ -14,7 +14,7 @@ import (
 var start = time.Unix(1, 0)
 
 func holding(lanes ...Held) *Consumer {
-	c := New(start, Timeouts{Session: 10 * time.Second, Rebalance: time.Minute})
+	c := New(start, Timeouts{Session: 10 * time.Second, Rebalance: time.Minute}, 1)
 	c.Hold(lanes)
 	return c
 }
@@ -100,7 +100,7 @@ func TestSlowClientThatInsistsOnACommitGetsToFetch(t *testing.T) {
 
 func TestAClientThatHangsUpToJoinAgainHasLongerThanOneThatIsKilled(t *testing.T) {
 	for generation, lasts := range map[int32]bool{1: false, 0: true} {
-		c := New(start, Timeouts{Session: time.Minute})
+		c := New(start, Timeouts{Session: time.Minute}, 1)
 		c.Heard(start, 1)
 		c.Heartbeat(start, generation)
 		if c.HungUp(start, 1); c.Deadline().Sub(start) > 6*time.Second != lasts {

@@ -67,7 +67,7 @@ func (g *gateway) start() {
 }
 
 func (g *gateway) join(c *kafkaClient) *member {
-	m := &member{gateway: g, client: c, state: groups.New(g.Now(), timeouts), sent: map[place]bool{}, rejected: map[place]bool{}, sentWhenRejected: map[place]bool{}}
+	m := &member{gateway: g, client: c, state: groups.New(g.Now(), timeouts, 1), sent: map[place]bool{}, rejected: map[place]bool{}, sentWhenRejected: map[place]bool{}}
 	m.holder = worker.Hold(worker.Config{Client: g.core, Group: identitytest.Group, Observer: worker.Observer{
 		Committed: func(l *worker.Lane, from, to uint64) { g.credit(m, l.Number, from, to) },
 	}}, m)

@@ -1,0 +1,125 @@
+package kafka
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/kafka/consumer"
+)
+
+// A consumer subscribes to all its group's topics, and to no other. With fewer it would leave
+// its lanes' other events unhandled, and with more it would wait for records that never come.
+
+const maxPattern = 1024
+
+// errSubscription is Kafka's error for the classic protocol, whose answers have no room for the reason.
+var errSubscription = kerr.InconsistentGroupProtocol
+
+// subscribing returns a subscription with the parts that a request gives. A nil one stays as it was.
+func subscribing(s consumer.Subscription, names []string, pattern *string) (consumer.Subscription, error) {
+	if names != nil {
+		s.Names = names
+	}
+	if pattern == nil {
+		return s, nil
+	} else if s.Pattern = nil; *pattern == "" {
+		return s, nil
+	} else if len(*pattern) > maxPattern {
+		return s, fmt.Errorf("a pattern has at most %d bytes: %w", maxPattern, kerr.InvalidRegularExpression)
+	}
+	compiled, err := regexp.Compile(*pattern)
+	if err != nil {
+		return s, fmt.Errorf("%w: %w", err, kerr.InvalidRegularExpression)
+	}
+	compiled.Longest()
+	s.Pattern = compiled
+	return s, nil
+}
+
+// topicsOf returns, in order, those that a subscription names or matches. As in Kafka, a pattern must match a whole name.
+func (v *view) topicsOf(s consumer.Subscription) []string {
+	topics := slices.Clone(s.Names)
+	for i := 0; s.Pattern != nil && v != nil && i < len(v.Topics); i++ {
+		if name := v.Topics[i].Name; s.Pattern.FindString(name) == name {
+			topics = append(topics, name)
+		}
+	}
+	slices.Sort(topics)
+	return slices.Compact(topics)
+}
+
+// checkSubscription takes a group's topics, and the result of topicsOf.
+func checkSubscription(group string, topics, subscribed []string) error {
+	if len(topics) == len(subscribed) && !slices.ContainsFunc(topics, func(t string) bool { return !slices.Contains(subscribed, t) }) {
+		return nil
+	}
+	return coded{fmt.Errorf("consumers of group %.140q must subscribe to %s and to no other, but this one subscribes to %s", group, listTopics(topics), listTopics(subscribed)), errSubscription}
+}
+
+func listTopics(names []string) string {
+	var quoted []string
+	for _, name := range names[:min(len(names), lane.MaxGroupTopics+1)] {
+		quoted = append(quoted, fmt.Sprintf("%.64q", name))
+	}
+	switch {
+	case len(names) == 0:
+		return "none"
+	case len(names) == 1:
+		return "topic " + quoted[0]
+	case len(names) > len(quoted):
+		quoted = append(quoted, "more")
+	}
+	return "topics " + strings.Join(quoted[:len(quoted)-1], ", ") + " and " + quoted[len(quoted)-1]
+}
+
+// strandsOf returns the names that a consumer's state has for some of a topic's partitions. It drops the numbers that no
+// lane can have. A consumer may be granted one of a split that is news to the catalog.
+func strandsOf(topics []string, topic string, partitions []int32) (strands []int32) {
+	for _, partition := range partitions {
+		if strand, ok := consumer.Strand(topics, topic, partition); ok {
+			strands = append(strands, strand)
+		}
+	}
+	return strands
+}
+
+// byPlace undoes strandsOf, for each of so many topics.
+func byPlace(topics int, strands []int32) [][]int32 {
+	partitions := make([][]int32, topics)
+	for _, strand := range strands {
+		place := lane.PlaceOf(uint32(strand))
+		partitions[place] = append(partitions[place], int32(lane.NumberOf(uint32(strand))))
+	}
+	return partitions
+}
+
+// maxUntold bounds the refusals that await their clients' next look for a coordinator.
+const maxUntold = 256
+
+// programsFaults are the refusals that only a change to the consumer's program or settings can end.
+var programsFaults = []*kerr.Error{errSubscription, kerr.InvalidGroupID, kerr.InvalidRegularExpression}
+
+// withReason changes the refusal of a join, so that librdkafka looks for its coordinator again. It shows the reason
+// of no other answer. If it comes back without having heard, it gets the bare refusal.
+func (c call) withReason(group string, err error) error {
+	if !c.isLibrdkafka() || !slices.Contains(programsFaults, ofGroups.of(err)) || c.untoldReason(group) != nil {
+		return err
+	}
+	c.untold.Add(c.key(group, ""), err)
+	return coded{err, kerr.NotCoordinator}
+}
+
+// untoldReason returns, once, what withReason has kept.
+func (c call) untoldReason(group string) error {
+	if !c.isLibrdkafka() {
+		return nil
+	}
+	err, _ := c.untold.Peek(c.key(group, ""))
+	c.untold.Remove(c.key(group, ""))
+	return err
+}
