@@ -147,6 +147,9 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 			}
 		}
 	}
+	if err := current.MakeRoom(next); err != nil {
+		return nil, err
+	}
 	if rules := current.Rules(); !proto.Equal(rules.Read(next), next) {
 		lacked := "stores, skips, reading keys or overlap of CAs"
 		if rules >= identity.FourthRules {

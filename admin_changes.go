@@ -31,9 +31,9 @@ var needsEdit = Change{apply: func(*wire.Cluster) error { return errors.New("an 
 func CreateTopic(topic TopicConfig) Change {
 	return Change{topic: topic.Name, apply: func(c *wire.Cluster) error {
 		if slices.ContainsFunc(c.Topics, func(t *wire.Topic) bool { return t.Deleted && t.Name == topic.Name }) {
-			return fmt.Errorf("a deleted topic was named %s, and certificates may still be limited to that name", topic.Name)
+			return identity.NameWasUsed(topic.Name)
 		}
-		created, err := config.Topic(topic).Wire(c, uint32(len(c.Topics)+1))
+		created, err := config.Topic(topic).Wire(c, identity.LastTopic(c)+1)
 		c.Topics = append(c.Topics, created)
 		return err
 	}}
@@ -99,7 +99,7 @@ func AddDictionary(topic string, samples [][]byte) Change {
 }
 
 // DeleteTopic ends a topic that has no group, and removes its events once its archives have them. Its name cannot be
-// used again, and it still counts against the limits on topics and lanes.
+// used again. From version 7 of the rules, a later proposal takes its place if it needs that and no archive is listed.
 func DeleteTopic(name string) Change {
 	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) error {
 		c.Topics[i].Deleted, c.Topics[i].RetentionAge, c.Topics[i].RetentionBytes = true, 0, 0

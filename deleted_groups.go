@@ -24,7 +24,7 @@ func (c *Client) DeletedGroups(ctx context.Context, name string) ([]DeletedGroup
 		lives, err := c.pastLives(ctx, name)
 		for _, l := range lives {
 			for _, topic := range l.topics {
-				groups = append(groups, DeletedGroup{l.id, c.conn.Cluster().Topic(topic).GetName()})
+				groups = append(groups, DeletedGroup{l.id, identity.TopicName(c.conn.Cluster().Config, topic)})
 			}
 		}
 		return groups, err

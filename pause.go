@@ -65,7 +65,7 @@ func ResumeGroup(name string, lanes ...int) Change { return changePaused(name, l
 
 func changePaused(name string, lanes []int, paused bool) Change {
 	return changeGroup(name, func(c *wire.Cluster, i int) error {
-		g, topic := c.Groups[i], c.Topics[c.Groups[i].Topic-1]
+		g, topic := c.Groups[i], identity.TopicIn(c, wire.TopicID(c.Groups[i].Topic))
 		if rules := identity.RulesOf(c); rules < identity.FifthRules {
 			return fmt.Errorf("version %d of the rules cannot pause a group: run tallylog cluster upgrade first", rules)
 		}

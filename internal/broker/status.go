@@ -220,13 +220,13 @@ func (o *outlook) fullIn(usage datadir.Usage, settings *wire.Settings) time.Dura
 	}
 	var rate, heldRate, byAge float64
 	before := topicsOf(o.oldest, settings)
-	for i, topic := range topicsOf(o.latest, settings) {
-		if i < len(before) {
+	for _, topic := range topicsOf(o.latest, settings) {
+		if i := slices.IndexFunc(before, func(t state.TopicFigures) bool { return t.ID == topic.ID }); i >= 0 {
 			topic.Bytes -= min(before[i].Bytes, topic.Bytes)
 		}
 		growth := float64(topic.Bytes) / span.Seconds()
 		rate, byAge = rate+growth, byAge+growth*time.Duration(topic.Age).Seconds()
-		holds := func(a *wire.ArchiveStanding) bool { return a.Holds && int(a.Topic) == i+1 }
+		holds := func(a *wire.ArchiveStanding) bool { return a.Holds && wire.TopicID(a.Topic) == topic.ID }
 		if slices.ContainsFunc(topic.Groups, stopsRetention) || slices.ContainsFunc(o.latest.Archives, holds) {
 			heldRate += growth
 		}
@@ -243,7 +243,7 @@ func (o *outlook) fullIn(usage datadir.Usage, settings *wire.Settings) time.Dura
 // topicsOf gives all topics as one if retention keeps them so.
 func topicsOf(f *state.Figures, settings *wire.Settings) []state.TopicFigures {
 	if len(f.Topics) == 0 {
-		return []state.TopicFigures{{Bytes: f.Bytes, Age: settings.GetRetentionAge(), Groups: f.Groups}}
+		return []state.TopicFigures{{ID: 1, Bytes: f.Bytes, Age: settings.GetRetentionAge(), Groups: f.Groups}}
 	}
 	return f.Topics
 }

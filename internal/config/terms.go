@@ -285,7 +285,7 @@ func MemberNames(c *wire.Cluster, ids []uint32) []string {
 func TopicNames(c *wire.Cluster, ids lane.Topics) []string {
 	names := make([]string, len(ids))
 	for i, id := range ids {
-		names[i] = c.Topics[id-1].Name
+		names[i] = identity.TopicName(c, id)
 	}
 	return names
 }

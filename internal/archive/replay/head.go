@@ -34,6 +34,20 @@ type topic struct {
 	lost    atomic.Pointer[holes]
 }
 
+// topic keeps nothing for one that the configuration lacks.
+func (a *Archive) topic(id wire.TopicID) *topic {
+	if t, ok := a.topics.Load(id); ok {
+		return t.(*topic)
+	}
+	t, _ := a.topics.LoadOrStore(id, new(topic))
+	for other := range a.topics.Range {
+		if a.cfg.Trust.Cluster().Topic(other.(wire.TopicID)) == nil {
+			a.topics.Delete(other)
+		}
+	}
+	return t.(*topic)
+}
+
 // holes are the lost events of the steps that have been read since a recovery.
 type holes struct {
 	lost.Set
@@ -76,7 +90,7 @@ type head struct {
 
 // head returns one that holds under the present configuration.
 func (a *Archive) head(ctx context.Context, b *blocks, id wire.TopicID) (*head, error) {
-	t := &a.topics[id]
+	t := a.topic(id)
 	t.opening.Lock()
 	defer t.opening.Unlock()
 	c := a.cfg.Trust.Cluster()

@@ -60,7 +60,7 @@ type Archive struct {
 	bucket           atomic.Pointer[blocks] // nil if it is nowhere
 	stored, plain    *cache
 	unpacking, early *semaphore.Weighted
-	topics           [identity.MaxTopics + 1]topic
+	topics           sync.Map // a *topic for each id
 	warnings         rate.Sometimes
 	backup           atomic.Pointer[datadir.View]
 	backupTried      atomic.Bool
@@ -183,7 +183,7 @@ func (a *Archive) errand(member wire.MemberID, id wire.TopicID, read func(contex
 
 // Lost implements datadir.Archive.
 func (a *Archive) Lost(id wire.TopicID) lost.Set {
-	return a.topics[id].lost.Load().in(a.cfg.Trust.Cluster())
+	return a.topic(id).lost.Load().in(a.cfg.Trust.Cluster())
 }
 
 // Find implements datadir.Archive.
@@ -236,7 +236,7 @@ func (a *Archive) ReadLane(member wire.MemberID, id lane.ID, from uint64, maxByt
 		run, err := a.run(ctx, s, id.Number)
 		if err == nil {
 			part = cut(run, from, maxBytes, s.bytesOf(id.Number) > pinnedBytes)
-			a.topics[id.Topic].noteLost(h.under, holesIn(id, part))
+			a.topic(id.Topic).noteLost(h.under, holesIn(id, part))
 		}
 		return err
 	})

@@ -43,7 +43,7 @@ func opened(t *testing.T) (*Archive, *oneObject) {
 		t.Fatal(err)
 	}
 	a.bucket.Store(&blocks{Bucket: o, cache: a.stored})
-	a.topics[1].head = &head{under: trust.Cluster(), opened: time.Now().Add(time.Hour)}
+	a.topic(1).head = &head{under: trust.Cluster(), opened: time.Now().Add(time.Hour)}
 	return a, o
 }
 

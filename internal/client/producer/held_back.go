@@ -25,11 +25,13 @@ func (r *route) canAwaitRoom() bool {
 // turn it away, so tries alone would fill what the disks have left.
 func (r *route) awaitRoom() {
 	op := &wire.RenewProducer{Session: uint64(r.p.session)}
+	var topics []uint64
 	for _, event := range r.p.inFlight[0].sealed.Events {
-		if index := byte(event.Lane.Topic - 1); !slices.Contains(op.AwaitedTopics, index) {
-			op.AwaitedTopics = append(op.AwaitedTopics, index)
+		if id := uint64(event.Lane.Topic); !slices.Contains(topics, id) {
+			topics = append(topics, id)
 		}
 	}
+	op.AwaitedTopics = wire.PackIDs(topics...)
 	relay := r.current
 	r.hangUp()
 	r.current, r.turn = nil, 0

@@ -54,10 +54,10 @@ func rebased(base, wanted, now *identity.Cluster) *wire.Cluster {
 // merge makes in now the changes that lead from base to wanted, unless now has changed one of
 // their subjects. It uses up its arguments.
 func merge(base, wanted, now *wire.Cluster) (*wire.Cluster, bool) {
-	// A topic's id is its place in the list, so new ones move behind those that were made meanwhile.
+	// Each topic gets the next id, so new ones move behind those that were made meanwhile.
 	renumber := func(id *uint32) {
-		if int(*id) > len(base.Topics) {
-			*id += uint32(len(now.Topics) - len(base.Topics))
+		if *id > identity.LastTopic(base) {
+			*id += identity.LastTopic(now) - identity.LastTopic(base)
 		}
 	}
 	for _, t := range wanted.Topics {

@@ -47,14 +47,15 @@ func (a *appender) accept(v *LaneView, b acceptedBatch) []uint64 {
 	offsets := a.offsets
 	for i := range b.Events {
 		id := b.Events[i].Lane
-		t := &a.topics[id.Topic-1]
+		index := v.ids.Index(id.Topic)
+		t := &a.topics[index]
 		earlier := t.slots[id.Number]
 		if earlier == 0 {
 			t.any = true
 			a.lanes++
 		}
 		t.slots[id.Number]++
-		offsets = append(offsets, v.topics[id.Topic-1].heads[id.Number].End+uint64(earlier))
+		offsets = append(offsets, v.topics[index].heads[id.Number].End+uint64(earlier))
 	}
 	b.offsets = offsets[len(a.offsets):]
 	a.accepted, a.offsets = append(a.accepted, b), offsets
@@ -71,7 +72,7 @@ func (a *appender) grow(spread Spread, v *LaneView, out *Outcome) []proof.Change
 	for _, b := range a.accepted {
 		for i := range b.Events {
 			item := &b.Events[i]
-			slot := &a.topics[item.Lane.Topic-1].slots[item.Lane.Number]
+			slot := &a.topics[v.ids.Index(item.Lane.Topic)].slots[item.Lane.Number]
 			row := &rows[*slot]
 			row.Bundle, row.At, row.Size, row.Member, row.Producer, row.Chain = b.bundle, item.At, item.Size, b.member, b.Session, item.Leaf
 			if out.payloads != nil {
@@ -92,9 +93,9 @@ func (a *appender) grow(spread Spread, v *LaneView, out *Outcome) []proof.Change
 }
 
 // end leaves the appender empty.
-func (a *appender) end(grown []lane.Stretch) {
+func (a *appender) end(v *LaneView, grown []lane.Stretch) {
 	for i := range grown {
-		a.topics[grown[i].Lane.Topic-1].slots[grown[i].Lane.Number] = 0
+		a.topics[v.ids.Index(grown[i].Lane.Topic)].slots[grown[i].Lane.Number] = 0
 	}
 	clear(a.accepted)
 	a.accepted, a.offsets, a.lanes = a.accepted[:0], a.offsets[:0], 0
@@ -115,7 +116,7 @@ func (a *appender) layOut(v *LaneView, rows []lane.Row) (grown []lane.Stretch, p
 			if count == 0 {
 				continue
 			}
-			id := lane.ID{Topic: topicID(i), Number: uint32(number)}
+			id := lane.ID{Topic: v.ids[i], Number: uint32(number)}
 			grown = append(grown, lane.Stretch{Lane: id, Before: v.topics[i].heads[number], Rows: rows[given:][:count:count]})
 			if t.slots[number], given = given, given+count; given-parted >= even || int(given) == len(rows) {
 				pieces, parted = append(pieces, len(grown)), given

@@ -71,9 +71,9 @@ func (r *retention) followChecks(env group.Env, groups *group.Groups) {
 		if len(t.archives) == 0 {
 			continue
 		}
-		due := t.dueHeight(env, groups, topicID(i), size)
+		due := t.dueHeight(env, groups, r.ids[i], size)
 		valid := due
-		if !slices.Equal(identity.ArchivesOf(env.Before.Topic(topicID(i))), identity.ArchivesOf(env.Cluster.Topic(topicID(i)))) {
+		if !slices.Equal(identity.ArchivesOf(env.Before.Topic(r.ids[i])), identity.ArchivesOf(env.Cluster.Topic(r.ids[i]))) {
 			valid = 0 // they may have waited long for one that is now unlisted
 		}
 		t.archives = slices.Clone(t.archives)

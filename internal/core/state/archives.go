@@ -87,16 +87,16 @@ func (r *retention) followArchives(env group.Env) {
 			from = max(from, r.firstRulesMarks[n-1].GetHeight())
 		}
 		for _, gone := range env.Cluster.Lost().Steps { // no archive can go on across those
-			if gone.Topic == topicID(i) && env.Cluster.Rules() >= identity.SixthRules {
+			if gone.Topic == r.ids[i] && env.Cluster.Rules() >= identity.SixthRules {
 				from = max(from, gone.Height)
 			}
 		}
-		for _, member := range identity.ArchivesOf(env.Cluster.Topic(topicID(i))) {
+		for _, member := range identity.ArchivesOf(env.Cluster.Topic(r.ids[i])) {
 			s := &wire.ArchiveStanding{Member: member, From: from}
 			if known := t.archives.index(wire.MemberID(member)); known >= 0 {
 				s = proto.CloneOf(t.archives[known])
 			}
-			if age := env.Cluster.Topic(topicID(i)).GetArchiveAge(); s.Age != age {
+			if age := env.Cluster.Topic(r.ids[i]).GetArchiveAge(); s.Age != age {
 				if s.Age > 0 {
 					s.Expired = max(s.Expired, env.Time-s.Age)
 				}
@@ -116,13 +116,14 @@ func (r *retention) claim(env group.Env, groups *group.Groups, peer identity.Pee
 	claim := &wire.ArchiveClaim{}
 	if err := env.Cluster.ArchiverDenial(peer); err != nil {
 		return wire.Refuse(wire.Refusal_DENIED, "%v", err)
-	} else if wire.Decode(encoded, claim) != nil || claim.Topic == 0 || int64(claim.Topic) > int64(len(r.topics)) || len(claim.Seal) != proof.Size {
+	} else if wire.Decode(encoded, claim) != nil || !r.ids.Has(wire.TopicID(claim.Topic)) || len(claim.Seal) != proof.Size {
 		return wire.Refuse(wire.Refusal_INVALID, "the claim names no seal of a topic")
 	}
 	if env.Cluster.Rules() < identity.SixthRules {
 		claim.Checked, claim.Shares = 0, 0
 	}
-	t := &r.topics[claim.Topic-1]
+	id := wire.TopicID(claim.Topic)
+	t := r.of(id)
 	newest := claim.Height == t.open.After
 	if claim.Era != env.Cluster.Era().Serial || claim.Height > t.open.After || newest && !bytes.Equal(claim.Seal, t.open.Previous) {
 		return wire.Refuse(wire.Refusal_CONFLICT, "the claim names a step that the topic does not have in this era")
@@ -132,7 +133,7 @@ func (r *retention) claim(env group.Env, groups *group.Groups, peer identity.Pee
 		return nil
 	}
 	s := proto.CloneOf(t.archives[i])
-	if id, size := wire.TopicID(claim.Topic), r.sizeLimits(env.Cluster)[claim.Topic-1]; claim.Shares != 0 {
+	if size := r.sizeLimits(env.Cluster)[r.ids.Index(id)]; claim.Shares != 0 {
 		s.Pressed = t.isPressed(env, size) && (s.Pressed || s.Checked < reach(t.above[0]))
 		check(s, min(claim.Checked, t.dueHeight(env, groups, id, size)), claim.Shares)
 	} else if claim.Height == 0 && s.Claim != nil { // its bucket has lost steps
@@ -152,11 +153,11 @@ func (r *retention) claim(env group.Env, groups *group.Groups, peer identity.Pee
 
 // standings says how far behind each of a topic's archives is.
 func (r *retention) standings(env group.Env, id wire.TopicID) (all []*wire.ArchiveStanding) {
-	t := &r.topics[id-1]
+	t := r.of(id)
 	if len(t.archives) == 0 {
 		return nil
 	}
-	limit := t.expiry(env, id, r.sizeLimits(env.Cluster)[id-1])
+	limit := t.expiry(env, id, r.sizeLimits(env.Cluster)[r.ids.Index(id)])
 	waits := limit != wire.RetentionLimit_RETENTION_LIMIT_NONE && !t.passedBy(claimed, env, limit)
 	for _, s := range t.archives {
 		if s = proto.CloneOf(s); s.LacksSince != 0 {

@@ -48,10 +48,10 @@ func thinArrivals(notes []*wire.RetentionMark, now int64) []*wire.RetentionMark 
 
 // datedEnds returns a topic's checkpoints and arrivals, oldest first.
 func (r *retention) datedEnds(id wire.TopicID) []*wire.RetentionMark {
-	if int(id) > len(r.topics) {
+	t := r.of(id)
+	if t == nil {
 		return nil
 	}
-	t := &r.topics[id-1]
 	all := slices.Concat(t.above, t.arrivals)
 	slices.SortStableFunc(all, func(a, b *wire.RetentionMark) int {
 		return cmp.Compare(max(a.Height, a.Inside), max(b.Height, b.Inside))

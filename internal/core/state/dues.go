@@ -95,10 +95,10 @@ func (d *dues) pay(bytes uint64) {
 
 // duesOf is nil for a topic that has no history yet, too.
 func (r *retention) duesOf(id wire.TopicID) *dues {
-	if id == 0 || int(id) > len(r.topics) {
-		return nil
+	if t := r.of(id); t != nil {
+		return t.dues
 	}
-	return r.topics[id-1].dues
+	return nil
 }
 
 // admitsSend reports whether a member may still write to each of a batch's topics.
@@ -113,7 +113,7 @@ func (r *retention) chargeSend(c *identity.Cluster, member wire.MemberID, b *bat
 	}
 	var events [identity.MaxTopics]int
 	for i := range b.Events {
-		events[b.Events[i].Lane.Topic-1]++
+		events[r.ids.Index(b.Events[i].Lane.Topic)]++
 	}
 	for i := range r.topics {
 		if t := &r.topics[i]; t.dues != nil && events[i] > 0 {
@@ -132,13 +132,13 @@ func (a accounts) Overspent(c *identity.Cluster, id wire.TopicID, member wire.Me
 }
 
 func (a accounts) Dear(id wire.TopicID, bytes, events uint64) bool {
-	return bytes > events*rowDisk || a.retention.topics[id-1].open.Disk == 0
+	return bytes > events*rowDisk || a.retention.of(id).open.Disk == 0
 }
 
 // Commit charges nothing for as much as the events' own index takes, so a backlog is drained for free.
 func (a accounts) Commit(id wire.TopicID, member wire.MemberID, bytes, events uint64) {
 	if a.retention.duesOf(id) != nil {
-		a.retention.topics[id-1].owe(commitsOf(member), bytes-min(bytes, events*rowDisk))
+		a.retention.of(id).owe(commitsOf(member), bytes-min(bytes, events*rowDisk))
 	}
 }
 

@@ -76,6 +76,7 @@ func (t *topicHistory) snapshot() *wire.TopicHistory {
 // addTopics starts the history of each topic that has none. From the fifth rules, each step that is yet to begin gets trees.
 func (r *retention) addTopics(c *identity.Cluster) {
 	for _, topic := range c.Config.GetTopics()[len(r.topics):] {
+		r.ids = append(r.ids, wire.TopicID(topic.GetId()))
 		r.topics = append(r.topics, topicHistory{open: &wire.ExtractSeal{Topic: topic.GetId()}})
 	}
 	for i := range r.topics {
@@ -91,7 +92,7 @@ func (r *retention) sizeLimits(c *identity.Cluster) []uint64 {
 	limits, left := make([]uint64, len(r.topics)), c.Config.GetSettings().GetRetentionBytes()
 	var sharing []uint64
 	for i := range r.topics {
-		if limits[i] = c.Topic(topicID(i)).GetRetentionBytes(); limits[i] == 0 {
+		if limits[i] = c.Topic(r.ids[i]).GetRetentionBytes(); limits[i] == 0 {
 			t := &r.topics[i]
 			sharing = append(sharing, t.counted(t.floor, t.disk))
 		}
@@ -112,12 +113,13 @@ func (r *retention) sizeLimits(c *identity.Cluster) []uint64 {
 // ownLedgersFull reports whether members' own groups have added a quarter of a topic's size more than all else has.
 // It is the only bound on those under the fifth rules.
 func (r *retention) ownLedgersFull(c *identity.Cluster, id wire.TopicID) bool {
-	if int(id) > len(r.topics) {
+	i, ok := r.ids.Find(id)
+	if !ok {
 		return false
 	}
-	t := &r.topics[id-1]
+	t := &r.topics[i]
 	ahead := min(max(t.ownPaidAt, t.disk)-t.disk, t.kept())
-	return ahead > minOverheadBytes && ahead > r.sizeLimits(c)[id-1]/4
+	return ahead > minOverheadBytes && ahead > r.sizeLimits(c)[i]/4
 }
 
 func (t *topicHistory) pastAge(env group.Env, id wire.TopicID) bool {
@@ -167,13 +169,13 @@ func (m *Machine) removeExpired(env group.Env, out *Outcome) {
 	r := &m.retention
 	remove := func(i int, limit wire.RetentionLimit, expired func(*topicHistory) bool) {
 		var ends []uint64
-		for t := &r.topics[i]; expired(t) && t.free(env, m.groups, topicID(i), limit); t.raise(0) {
+		for t := &r.topics[i]; expired(t) && t.free(env, m.groups, r.ids[i], limit); t.raise(0) {
 			ends = t.above[0].GetEnds()
 		}
 		m.startAt(env, i, ends, limit, out)
 	}
 	for i := range r.topics {
-		remove(i, wire.RetentionLimit_RETENTION_LIMIT_AGE, func(t *topicHistory) bool { return t.pastAge(env, topicID(i)) })
+		remove(i, wire.RetentionLimit_RETENTION_LIMIT_AGE, func(t *topicHistory) bool { return t.pastAge(env, r.ids[i]) })
 	}
 	bySize := func(env group.Env) {
 		for i, limit := range r.sizeLimits(env.Cluster) {
@@ -197,7 +199,7 @@ func (m *Machine) startAt(env group.Env, index int, offsets []uint64, limit wire
 	if events > 0 {
 		m.lanes.startAt(index, offsets)
 		m.retention.topics[index].removedBy = limit
-		out.Removed = append(out.Removed, Removal{env.Cluster.Topic(topicID(index)).GetName(), events, limit})
+		out.Removed = append(out.Removed, Removal{env.Cluster.Topic(m.retention.ids[index]).GetName(), events, limit})
 	}
 }
 
@@ -205,7 +207,7 @@ func (m *Machine) startAt(env group.Env, index int, offsets []uint64, limit wire
 // A full cluster takes no bytes, so it would otherwise stay full for a whole period.
 func (r *retention) released(env group.Env, groups *group.Groups) bool {
 	for i, limit := range r.sizeLimits(env.Cluster) {
-		if t := &r.topics[i]; t.pastSize(env, t.newest().GetDisk(), limit) && t.free(env, groups, topicID(i), wire.RetentionLimit_RETENTION_LIMIT_SIZE) {
+		if t := &r.topics[i]; t.pastSize(env, t.newest().GetDisk(), limit) && t.free(env, groups, r.ids[i], wire.RetentionLimit_RETENTION_LIMIT_SIZE) {
 			return true
 		}
 	}
@@ -218,7 +220,7 @@ func (r *retention) released(env group.Env, groups *group.Groups) bool {
 func (r *retention) expiredEnds(env group.Env) [][]uint64 {
 	ends := r.expiredByFirstRules(env)
 	for i, limit := range r.sizeLimits(env.Cluster) {
-		if t := &r.topics[i]; t.pastAge(env, topicID(i)) || t.pastSize(env, t.disk, limit) {
+		if t := &r.topics[i]; t.pastAge(env, r.ids[i]) || t.pastSize(env, t.disk, limit) {
 			ends[i] = t.above[0].GetEnds()
 		}
 	}
@@ -227,13 +229,14 @@ func (r *retention) expiredEnds(env group.Env) [][]uint64 {
 
 // describe says how a topic stands against its limits.
 func (r *retention) describe(env group.Env, groups *group.Groups, id wire.TopicID) *wire.TopicRetention {
-	if int(id) > len(r.topics) {
+	i, ok := r.ids.Find(id)
+	if !ok {
 		return nil
 	}
-	t := &r.topics[id-1]
+	t := &r.topics[i]
 	d := &wire.TopicRetention{
-		KeptBytes: t.kept(), LimitBytes: r.sizeLimits(env.Cluster)[id-1], Age: env.Cluster.RetentionAge(id),
-		RemovedBy: t.removedBy, HeldLane: groups.HeldLane(env, id, r.expiredEnds(env)[id-1]), Archives: r.standings(env, id),
+		KeptBytes: t.kept(), LimitBytes: r.sizeLimits(env.Cluster)[i], Age: env.Cluster.RetentionAge(id),
+		RemovedBy: t.removedBy, HeldLane: groups.HeldLane(env, id, r.expiredEnds(env)[i]), Archives: r.standings(env, id),
 		ReplayedFrom: groups.ReplayedFrom(env, id),
 	}
 	if o := t.open; env.Cluster.Rules() >= identity.FifthRules {
@@ -254,8 +257,8 @@ func (r *retention) removedSince(env group.Env, steps control.Steps, id wire.Top
 	var floor *wire.RetentionMark
 	if env.Cluster.Rules() == identity.FirstRules {
 		floor = r.floorByFirstRules()
-	} else if int(id) <= len(r.topics) {
-		floor = r.topics[id-1].floor
+	} else if t := r.of(id); t != nil {
+		floor = t.floor
 	}
 	height := max(floor.GetHeight(), floor.GetInside())
 	return moment > 0 && height > 0 && steps.Since(moment)(height, floor.GetBlockTime())

@@ -185,7 +185,7 @@ func releasedByFirstRules(env group.Env, groups *group.Groups, all []*wire.Reten
 
 func allCommittedPast(env group.Env, groups *group.Groups, mark *wire.RetentionMark) bool {
 	for i, topic := range mark.GetTopics() {
-		if groups.HeldLane(env, topicID(i), topic.GetEnds()) != nil {
+		if groups.HeldLane(env, wire.TopicID(env.Cluster.Config.Topics[i].Id), topic.GetEnds()) != nil {
 			return false
 		}
 	}

@@ -26,8 +26,8 @@ func (r *retention) holdBack(env group.Env, groups *group.Groups, room uint64) h
 	for i, limit := range limits {
 		t := &r.topics[i]
 		// One within its size takes only what is its own, unless the disks are too small for that.
-		expired := t.pastSize(env, t.disk, limit) || room < kept/farShare && t.pastAge(env, topicID(i))
-		held[i] = expired && !t.free(env, groups, topicID(i), wire.RetentionLimit_RETENTION_LIMIT_SIZE)
+		expired := t.pastSize(env, t.disk, limit) || room < kept/farShare && t.pastAge(env, r.ids[i])
+		held[i] = expired && !t.free(env, groups, r.ids[i], wire.RetentionLimit_RETENTION_LIMIT_SIZE)
 	}
 	if room >= r.roomNeeded(env.Cluster, limits, held) {
 		return nil
@@ -46,7 +46,7 @@ func (r *retention) roomNeeded(c *identity.Cluster, limits []uint64, stuck heldB
 		}
 	}
 	for i, limit := range limits {
-		if fifth && stuck[i] && c.Topic(topicID(i)).GetRetentionBytes() == 0 {
+		if fifth && stuck[i] && c.Topic(r.ids[i]).GetRetentionBytes() == 0 {
 			limit = shared / max(sharing, 1) // it cannot give back what it has of the others' shares
 		}
 		unused -= min(r.topics[i].kept(), limit, unused)
@@ -65,16 +65,21 @@ func slack(c *identity.Cluster) uint64 {
 }
 
 // stops reports whether a batch that passed CheckLanes must wait.
-func (held heldBack) stops(b *batch.Batch) bool {
-	return len(held) > 0 && slices.ContainsFunc(b.Events, func(item batch.Item) bool { return held.has(item.Lane.Topic) })
+func (held heldBack) stops(ids wire.TopicIDs, b *batch.Batch) bool {
+	return len(held) > 0 && slices.ContainsFunc(b.Events, func(item batch.Item) bool { return held.has(ids, item.Lane.Topic) })
 }
 
-func (held heldBack) has(id wire.TopicID) bool { return id > 0 && int(id) <= len(held) && held[id-1] }
+func (held heldBack) has(ids wire.TopicIDs, id wire.TopicID) bool {
+	i, ok := ids.Find(id)
+	return ok && i < len(held) && held[i]
+}
+
+func (m *Machine) isHeldBack(id wire.TopicID) bool { return m.heldBack.has(m.retention.ids, id) }
 
 func (r *retention) noteHeld(c *identity.Cluster, held heldBack) {
 	for i := range r.topics {
 		t := &r.topics[i]
-		if t.letIn = 0; !held.has(topicID(i)) || c.Rules() < identity.SixthRules {
+		if t.letIn = 0; !held.has(r.ids, r.ids[i]) || c.Rules() < identity.SixthRules {
 			t.heldAt = 0
 		} else if t.heldAt == 0 {
 			t.heldAt = t.kept()
@@ -89,7 +94,7 @@ func (m *Machine) letsDrain(c *identity.Cluster, b *batch.Batch, commit *identit
 		return false
 	}
 	e := commit.Body.GetGroup().GetCommit().OpenEmission()
-	if !slices.ContainsFunc(emittingTopics(c, e), m.heldBack.has) || identity.OwnerOf(e.GetGroup()) != "" {
+	if !slices.ContainsFunc(emittingTopics(c, e), m.isHeldBack) || identity.OwnerOf(e.GetGroup()) != "" {
 		return false
 	}
 	r := &m.retention
@@ -99,12 +104,12 @@ func (m *Machine) letsDrain(c *identity.Cluster, b *batch.Batch, commit *identit
 		t := &r.topics[i]
 		full[i] = full[i] && t.kept()+t.letIn >= t.heldAt+max(limits[i], share)/farShare
 	}
-	if full.stops(b) {
+	if full.stops(r.ids, b) {
 		return false
 	}
 	for _, item := range b.Events {
-		if m.heldBack.has(item.Lane.Topic) {
-			r.topics[item.Lane.Topic-1].letIn += uint64(item.Size) + rowDisk
+		if m.isHeldBack(item.Lane.Topic) {
+			r.of(item.Lane.Topic).letIn += uint64(item.Size) + rowDisk
 		}
 	}
 	return true

@@ -47,14 +47,15 @@ func (m *innerMarker) pass() {
 	}
 	for _, b := range m.batches[m.counted : m.passed-1] {
 		for i := range b.Events {
-			m.endsOf(b.Events[i].Lane.Topic)[b.Events[i].Lane.Number]++
+			m.endsOf(m.ids.Index(b.Events[i].Lane.Topic))[b.Events[i].Lane.Number]++
 		}
 	}
 	m.counted = m.passed
 	events := m.batches[m.passed-1].Events
 	for i := range events {
 		item := &events[i]
-		t, part, ends := &m.topics[item.Lane.Topic-1], &m.parts.byTopic[item.Lane.Topic-1], m.endsOf(item.Lane.Topic)
+		index := m.ids.Index(item.Lane.Topic)
+		t, part, ends := &m.topics[index], &m.parts.byTopic[index], m.endsOf(index)
 		// A step's records stay until all of it goes.
 		disk, inner := part.before-t.records, marks{t.newest(), t.inner}
 		if disk-inner.newest().GetDisk() >= m.gap {
@@ -71,18 +72,18 @@ func (m *innerMarker) pass() {
 }
 
 // nearMark reports whether one may fall in a topic's part of the batch.
-func (m *innerMarker) nearMark(id wire.TopicID) bool {
-	t := &m.topics[id-1]
+func (m *innerMarker) nearMark(index int) bool {
+	t := &m.topics[index]
 	inner := marks{t.newest(), t.inner}
 	last := t.records + inner.newest().GetDisk()
-	return max(m.parts.byTopic[id-1].before-last, t.disk-last) >= m.gap
+	return max(m.parts.byTopic[index].before-last, t.disk-last) >= m.gap
 }
 
-func (m *innerMarker) endsOf(id wire.TopicID) []uint64 {
-	if m.ends[id-1] == nil {
-		m.ends[id-1] = m.lanes.topics[id-1].ends()
+func (m *innerMarker) endsOf(index int) []uint64 {
+	if m.ends[index] == nil {
+		m.ends[index] = m.lanes.topics[index].ends()
 	}
-	return m.ends[id-1]
+	return m.ends[index]
 }
 
 // stepStart returns the height of the last checkpoint that ended a chapter.
@@ -116,7 +117,7 @@ func (r *retention) cutBelow(mark *wire.RetentionMark) bool {
 func (r *retention) cuts() (cuts []*wire.Cut) {
 	for i := range r.topics {
 		if floor := r.topics[i].floor; floor.GetInside() > 0 {
-			cuts = append(cuts, &wire.Cut{Topic: uint32(topicID(i)), Height: floor.GetInside(), Starts: floor.GetEnds()})
+			cuts = append(cuts, &wire.Cut{Topic: uint32(r.ids[i]), Height: floor.GetInside(), Starts: floor.GetEnds()})
 		}
 	}
 	return cuts

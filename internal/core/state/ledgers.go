@@ -100,19 +100,19 @@ func (t *topicHistory) matchLedgers(groups int) {
 type accounts struct{ *Machine }
 
 func (a accounts) Charge(id wire.TopicID, member wire.MemberID, bytes uint64) {
-	if int(id) > len(a.retention.topics) {
+	t := a.retention.of(id)
+	if t == nil {
 		return
 	}
-	t := &a.retention.topics[id-1]
 	if t.open.Disk == 0 { // a step's own files can be hundreds of times one record
-		bytes += stepDisk(&a.lanes.topics[id-1], t.open)
+		bytes += stepDisk(a.lanes.of(id), t.open)
 	}
 	t.ledgers.debts = append(t.ledgers.debts, make([]uint64, max(int(member)+1-len(t.ledgers.debts), 0))...)
 	t.ledgers.debts[member] += bytes
 }
 
 func (a accounts) Pad(id wire.TopicID, bytes uint64) {
-	a.retention.topics[id-1].ledgers.churn.added += bytes
+	a.retention.of(id).ledgers.churn.added += bytes
 }
 
 // Harmless is an equal share of half of what is always kept beside a size. It is more if the member's
@@ -120,7 +120,7 @@ func (a accounts) Pad(id wire.TopicID, bytes uint64) {
 func (a accounts) Harmless(c *identity.Cluster, id wire.TopicID, member wire.MemberID) uint64 {
 	spare := a.retention.spare / uint64(c.Members())
 	for i := range a.retention.topics {
-		if debts := a.retention.topics[i].ledgers.debts; topicID(i) != id && int(member) < len(debts) {
+		if debts := a.retention.topics[i].ledgers.debts; a.retention.ids[i] != id && int(member) < len(debts) {
 			spare -= min(spare, debts[member])
 		}
 	}
@@ -132,17 +132,18 @@ func (a accounts) Cramped() bool { return a.retention.cramped }
 // Debt lets a member owe what others leave of a quarter of the topic's size, and always an equal share of that.
 // On disks that are short it is a quarter of what is kept beside the size, so that debts still fit there.
 func (a accounts) Debt(c *identity.Cluster, id wire.TopicID, member wire.MemberID) (debt, most uint64) {
-	if int(id) > len(a.retention.topics) {
+	i, ok := a.retention.ids.Find(id)
+	if !ok {
 		return 0, minOverheadBytes
 	}
 	var others uint64
-	for m, owed := range a.retention.topics[id-1].ledgers.debts {
+	for m, owed := range a.retention.topics[i].ledgers.debts {
 		if wire.MemberID(m) == member {
 			debt = owed
 		} else {
 			others += owed
 		}
 	}
-	pool := min(a.retention.sizeLimits(c)[id-1], a.retention.topics[id-1].mostOwed) / 4
+	pool := min(a.retention.sizeLimits(c)[i], a.retention.topics[i].mostOwed) / 4
 	return debt, max(pool-min(pool, others), pool/uint64(c.Members()), minOverheadBytes)
 }

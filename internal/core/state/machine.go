@@ -106,6 +106,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	out.Answers = m.executeRequests(env, d)
 
 	env.Before, env.Cluster = cluster, d.Cluster
+	forgot := d.Cluster != cluster && m.forgetTopics(d.Cluster)
 	m.lanes = m.lanes.withTopics(d.Cluster, d.Height)
 	changes := m.groups.EndBlock(env)
 	out.Workers, out.Records = changes.Workers, changes.Records
@@ -115,7 +116,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	} else {
 		m.retention.addTopics(d.Cluster)
 		m.chargeRecords(env, out.Records)
-		m.retain(env, d.Block, out)
+		m.retain(env, d.Block, forgot, out)
 	}
 	if elapsed/int64(time.Second) != d.Elapsed/int64(time.Second) {
 		m.producers.sweep(env)

@@ -82,7 +82,7 @@ func (m *Machine) describeTopic(env group.Env, peer identity.Peer, op *wire.Desc
 	if denial := c.TopicDenial(peer, id); denial != nil {
 		return nil, denial
 	}
-	topic := &m.lanes.topics[id-1]
+	topic := m.lanes.of(id)
 	return &wire.TopicInfo{
 		Starts: topic.starts, Ends: topic.ends(), Splits: topic.splits, Retention: m.retention.describe(env, m.groups, id),
 		RemovedSince: m.retention.removedSince(env, m.control.Steps(), id, op.GetSince()),

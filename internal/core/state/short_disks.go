@@ -35,7 +35,7 @@ func (r *retention) holdBackEarly(env group.Env, groups *group.Groups, room uint
 		for i, limit := range limits {
 			t := &r.topics[i]
 			// One within its size takes only what is its own, unless the disks are too small for that.
-			stuck[i] = t.keepsExpired(env, groups, topicID(i), limit, room < t.margin(kept/farShare))
+			stuck[i] = t.keepsExpired(env, groups, r.ids[i], limit, room < t.margin(kept/farShare))
 		}
 		needed = max(r.roomNeeded(env.Cluster, limits, stuck), min(kept/farShare, maxHeadroom))
 	}
@@ -44,7 +44,7 @@ func (r *retention) holdBackEarly(env group.Env, groups *group.Groups, room uint
 		t := &r.topics[i]
 		if t.hold = wire.Hold_HOLD_NONE; stuck[i] && room < t.margin(needed) {
 			t.hold = wire.Hold_HOLD_EXPIRED
-		} else if t.dues != nil && groups.Overspent(env, topicID(i)) {
+		} else if t.dues != nil && groups.Overspent(env, r.ids[i]) {
 			t.hold = wire.Hold_HOLD_COMMITS
 		}
 		held[i] = t.hold != wire.Hold_HOLD_NONE
@@ -78,7 +78,7 @@ func (t *topicHistory) keepsExpired(env group.Env, groups *group.Groups, id wire
 // drained reports whether a topic that is held back has history past its age that only waits for a checkpoint.
 func (r *retention) drained(env group.Env, groups *group.Groups) bool {
 	for i := range r.topics {
-		if t := &r.topics[i]; t.hold != wire.Hold_HOLD_NONE && t.pastAge(env, topicID(i)) && t.free(env, groups, topicID(i), wire.RetentionLimit_RETENTION_LIMIT_AGE) {
+		if t := &r.topics[i]; t.hold != wire.Hold_HOLD_NONE && t.pastAge(env, r.ids[i]) && t.free(env, groups, r.ids[i], wire.RetentionLimit_RETENTION_LIMIT_AGE) {
 			return true
 		}
 	}
@@ -87,13 +87,14 @@ func (r *retention) drained(env group.Env, groups *group.Groups) bool {
 
 // awaited answers a producer that asks whether its sends must still wait. To send them again would take more of the disks.
 func (m *Machine) awaited(c *identity.Cluster, member wire.MemberID, topics []byte) *wire.Refusal {
-	for _, index := range topics {
-		id := topicID(int(index))
+	r := &m.retention
+	for _, number := range wire.UnpackIDs(topics) {
+		id := wire.TopicID(number)
 		switch name := c.Topic(id).GetName(); {
 		case !c.MayWrite(member, id): // its batch will be told
-		case m.heldBack.has(id) && m.retention.topics[index].hold == wire.Hold_HOLD_EXPIRED:
+		case m.isHeldBack(id) && r.of(id).hold == wire.Hold_HOLD_EXPIRED:
 			return wire.Refuse(wire.Refusal_LIMIT, "the disks are nearly full, and topic %s takes no events until its groups and archives have taken the expired ones", name)
-		case m.heldBack.has(id), m.retention.duesOf(id).overspent(c, sendsOf(member)):
+		case m.isHeldBack(id), r.duesOf(id).overspent(c, sendsOf(member)):
 			return wire.Refuse(wire.Refusal_LIMIT, "the disks have no room for more of what topic %s keeps beside its size: see tallylog topic describe", name)
 		}
 	}

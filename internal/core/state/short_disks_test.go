@@ -21,7 +21,7 @@ func sends(t *testing.T, l *statetest.Log, p *statetest.Producer, events ...lane
 	restart(t, l)
 	renewal := &wire.RenewProducer{Session: uint64(p.Session)}
 	for _, e := range events {
-		renewal.AwaitedTopics = append(renewal.AwaitedTopics, byte(e.Lane.Topic-1))
+		renewal.AwaitedTopics = append(renewal.AwaitedTopics, wire.PackIDs(uint64(e.Lane.Topic))...)
 	}
 	outcome := l.Execute(nil, l.Sign(p.Credential, &wire.Request{Op: &wire.Request_RenewProducer{RenewProducer: renewal}}))
 	foretold := statetest.Result(outcome, 0).Refusal

@@ -147,7 +147,7 @@ func restoreLanes(c *identity.Cluster, saved []*wire.TopicSnapshot) (LaneView, e
 	}
 	topics := make([]topicView, len(saved))
 	for i, topic := range saved {
-		lanes := int(c.Topic(topicID(i)).GetLanes())
+		id, lanes := wire.TopicID(c.Config.Topics[i].Id), int(c.Config.Topics[i].Lanes)
 		if len(topic.GetStarts()) != lanes || len(topic.GetEnds()) != lanes || len(topic.GetChains()) != lanes*proof.Size {
 			return LaneView{}, errMalformed
 		}
@@ -155,7 +155,7 @@ func restoreLanes(c *identity.Cluster, saved []*wire.TopicSnapshot) (LaneView, e
 		for number := range heads {
 			heads[number] = lane.Head{End: topic.Ends[number], Chain: proof.Hash(topic.Chains[number*proof.Size:])}
 		}
-		topics[i] = newTopicView(topicID(i), heads, topic.Starts, topic.Splits)
+		topics[i] = newTopicView(id, heads, topic.Starts, topic.Splits)
 	}
 	return newLaneView(topics), nil
 }

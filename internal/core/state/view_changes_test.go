@@ -43,9 +43,9 @@ func (f *follower) follow(t *testing.T, o *state.Outcome) {
 		t.Fatal(err)
 	}
 	f.last, f.topics = *o, len(o.Cluster.Config.Topics)
-	for i, topic := range o.Cluster.Config.Topics {
+	for _, topic := range o.Cluster.Config.Topics {
 		for number := range topic.Lanes {
-			id := lane.ID{Topic: wire.TopicID(i + 1), Number: number}
+			id := lane.ID{Topic: wire.TopicID(topic.Id), Number: number}
 			if f.lanes.End(id) != o.Lanes.End(id) || f.lanes.Start(id) != o.Lanes.Start(id) {
 				t.Fatalf("lane %v differs at height %d", id, o.Height)
 			}

@@ -23,8 +23,8 @@ func SetLost(config *wire.Cluster, s lost.Set) {
 }
 
 func partOf(s lost.Set, config *wire.Cluster, t *wire.Topic) lost.Set {
-	if t.Id == 1 && RulesOf(config) >= SixthRules {
-		return lost.Union(s.Of(1), s.Of(lost.Chapters))
+	if t.Id == config.Topics[0].GetId() && RulesOf(config) >= SixthRules {
+		return lost.Union(s.Of(wire.TopicID(t.Id)), s.Of(lost.Chapters))
 	}
 	return s.Of(wire.TopicID(t.Id))
 }

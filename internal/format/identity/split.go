@@ -43,7 +43,7 @@ func Split(config *wire.Cluster, t *wire.Topic, lanes int) error {
 func mostLanes(config *wire.Cluster, t *wire.Topic) (most int, limit string) {
 	ofTopics, ofGroups, groups, widest := 0, 0, 0, 1
 	for _, other := range config.Topics {
-		if other != t {
+		if other != t && (!mayForget(RulesOf(config), other) || other.Id == LastTopic(config)) {
 			ofTopics += int(other.Lanes)
 		}
 	}
@@ -51,7 +51,7 @@ func mostLanes(config *wire.Cluster, t *wire.Topic) (most int, limit string) {
 		if topics := lane.TopicsOf(g); topics.Has(wire.TopicID(t.Id)) {
 			groups, widest = groups+len(topics), max(widest, len(topics))
 		} else {
-			ofGroups += len(topics) * int(config.Topics[g.Topic-1].Lanes)
+			ofGroups += len(topics) * int(TopicIn(config, wire.TopicID(g.Topic)).GetLanes())
 		}
 	}
 	switch most = min(MaxLanes/widest, MaxTotalLanes-ofTopics); {

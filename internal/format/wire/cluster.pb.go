@@ -774,7 +774,7 @@ type Topic struct {
 	OnlyFrom       []byte                 `protobuf:"bytes,10,opt,name=only_from,json=onlyFrom,proto3" json:"only_from,omitempty"`                   // likewise: if set, it takes only the results of the group with this name
 	FirstLanes     uint32                 `protobuf:"varint,12,opt,name=first_lanes,json=firstLanes,proto3" json:"first_lanes,omitempty"`            // likewise: how many it was made with, if it has been split
 	Dictionary     []byte                 `protobuf:"bytes,15,opt,name=dictionary,proto3" json:"dictionary,omitempty"`                               // likewise: the SHA-256 sum of the one that packs its values
-	Deleted        bool                   `protobuf:"varint,16,opt,name=deleted,proto3" json:"deleted,omitempty"`                                    // likewise: it only keeps its id and name from being used again
+	Deleted        bool                   `protobuf:"varint,16,opt,name=deleted,proto3" json:"deleted,omitempty"`                                    // likewise: it takes no events, and from the seventh rules a vote may take it off the list
 	Archives       []byte                 `protobuf:"bytes,17,opt,name=archives,proto3" json:"archives,omitempty"`                                   // likewise: the members whose archives retention waits for, each a u16, rising
 	ArchiveAge     int64                  `protobuf:"varint,18,opt,name=archive_age,json=archiveAge,proto3" json:"archive_age,omitempty"`            // likewise: how long those keep its events, or 0 for ever
 	unknownFields  protoimpl.UnknownFields

@@ -398,7 +398,7 @@ func (x *HomeChanges) GetOpening() []byte {
 
 type TopicChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`          // alone, it says that the topic is forgotten
 	Lanes         []uint32               `protobuf:"varint,2,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`   // whose heads changed, in order; all those of a new topic
 	Grown         []uint64               `protobuf:"varint,3,rep,packed,name=grown,proto3" json:"grown,omitempty"`   // by how many events
 	Starts        []uint64               `protobuf:"varint,4,rep,packed,name=starts,proto3" json:"starts,omitempty"` // of every lane, or of none

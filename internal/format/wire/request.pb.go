@@ -774,7 +774,7 @@ type RenewProducer struct {
 	Had     uint64                 `protobuf:"varint,3,opt,name=had,proto3" json:"had,omitempty"`           // the same, but it only frees their results, and lifts no suspension
 	Told    []byte                 `protobuf:"bytes,4,opt,name=told,proto3" json:"told,omitempty"`          // with acked: the running hash of those batches' results
 	// From the seventh rules, the answer is LIMIT while the member's sends to any of these topics must wait. The session is renewed even so.
-	AwaitedTopics []byte `protobuf:"bytes,5,opt,name=awaited_topics,json=awaitedTopics,proto3" json:"awaited_topics,omitempty"` // each byte is an id, less one
+	AwaitedTopics []byte `protobuf:"bytes,5,opt,name=awaited_topics,json=awaitedTopics,proto3" json:"awaited_topics,omitempty"` // their ids, as varints
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

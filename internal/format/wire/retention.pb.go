@@ -125,8 +125,9 @@ type Floors struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Chapters      uint64                 `protobuf:"varint,1,opt,name=chapters,proto3" json:"chapters,omitempty"`    // at or below this, topics are kept apart, in extracts
 	All           uint64                 `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`              // at or below this, no topic keeps anything
-	Topics        []uint64               `protobuf:"varint,3,rep,packed,name=topics,proto3" json:"topics,omitempty"` // at or below this, that topic keeps nothing; topic 1 first
+	Topics        []uint64               `protobuf:"varint,3,rep,packed,name=topics,proto3" json:"topics,omitempty"` // at or below this, that topic keeps nothing; by rising id
 	Cuts          []*Cut                 `protobuf:"bytes,4,rep,name=cuts,proto3" json:"cuts,omitempty"`             // from the fourth rules, in order of topic
+	Ids           []uint32               `protobuf:"varint,5,rep,packed,name=ids,proto3" json:"ids,omitempty"`       // of those topics, once any has been forgotten
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +186,13 @@ func (x *Floors) GetTopics() []uint64 {
 func (x *Floors) GetCuts() []*Cut {
 	if x != nil {
 		return x.Cuts
+	}
+	return nil
+}
+
+func (x *Floors) GetIds() []uint32 {
+	if x != nil {
+		return x.Ids
 	}
 	return nil
 }
@@ -820,12 +828,13 @@ var File_retention_proto protoreflect.FileDescriptor
 
 const file_retention_proto_rawDesc = "" +
 	"\n" +
-	"\x0fretention.proto\x12\btallylog\"q\n" +
+	"\x0fretention.proto\x12\btallylog\"\x83\x01\n" +
 	"\x06Floors\x12\x1a\n" +
 	"\bchapters\x18\x01 \x01(\x04R\bchapters\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\x04R\x03all\x12\x16\n" +
 	"\x06topics\x18\x03 \x03(\x04R\x06topics\x12!\n" +
-	"\x04cuts\x18\x04 \x03(\v2\r.tallylog.CutR\x04cuts\"K\n" +
+	"\x04cuts\x18\x04 \x03(\v2\r.tallylog.CutR\x04cuts\x12\x10\n" +
+	"\x03ids\x18\x05 \x03(\rR\x03ids\"K\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +

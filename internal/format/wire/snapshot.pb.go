@@ -28,7 +28,7 @@ type StateSnapshot struct {
 	Rules         uint32                 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"` // version of the rules of execution
 	Control       *ControlSnapshot       `protobuf:"bytes,2,opt,name=control,proto3" json:"control,omitempty"`
 	Root          []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`     // of that height's tree
-	Topics        []*TopicSnapshot       `protobuf:"bytes,4,rep,name=topics,proto3" json:"topics,omitempty"` // topic 1 first
+	Topics        []*TopicSnapshot       `protobuf:"bytes,4,rep,name=topics,proto3" json:"topics,omitempty"` // by rising id
 	Producers     *ProducersSnapshot     `protobuf:"bytes,5,opt,name=producers,proto3" json:"producers,omitempty"`
 	Retention     *RetentionSnapshot     `protobuf:"bytes,6,opt,name=retention,proto3" json:"retention,omitempty"`
 	Groups        *GroupsSnapshot        `protobuf:"bytes,7,opt,name=groups,proto3" json:"groups,omitempty"`
@@ -1404,7 +1404,7 @@ type RetentionMark struct {
 	Height      uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Time        int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
 	Bytes       uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Topics      []*TopicEnds           `protobuf:"bytes,5,rep,name=topics,proto3" json:"topics,omitempty"`                                       // topic 1 first
+	Topics      []*TopicEnds           `protobuf:"bytes,5,rep,name=topics,proto3" json:"topics,omitempty"`                                       // by rising id
 	Disk        uint64                 `protobuf:"varint,6,opt,name=disk,proto3" json:"disk,omitempty"`                                          // that all history, or that of the mark's one topic, had counted for; in a mark of the first rules, what they left uncounted from its start on
 	TopicDisks  []uint64               `protobuf:"varint,7,rep,packed,name=topic_disks,json=topicDisks,proto3" json:"topic_disks,omitempty"`     // in a mark of all topics
 	Ends        []uint64               `protobuf:"varint,8,rep,packed,name=ends,proto3" json:"ends,omitempty"`                                   // in a mark of one topic

@@ -78,7 +78,9 @@ func NewDraft(previous *Summary) *Draft {
 			d.Bounds = previous.next()
 		}
 		for _, l := range previous.lanes {
-			d.startLane(l.id, l.end)
+			if !previous.Floors.Forgot(l.id.Topic) {
+				d.startLane(l.id, l.end)
+			}
 		}
 	}
 	return d
@@ -89,6 +91,9 @@ func (d *Draft) Next() *Draft {
 	next := &Draft{Bounds: d.next(), lanes: make(map[wire.TopicID][]DraftLane, len(d.lanes))}
 	next.Table, next.digests = make(Table, 0, len(d.Table)*9/8), make(Digests, 0, len(d.digests)*9/8) // or each would be copied many times
 	for topic, old := range d.lanes {
+		if d.floors.Forgot(topic) {
+			continue
+		}
 		lanes := make([]DraftLane, len(old))
 		for i := range old {
 			lanes[i] = DraftLane{number: old[i].number, start: old[i].end, end: old[i].end}

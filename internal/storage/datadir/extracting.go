@@ -145,9 +145,9 @@ func (s *Dir) oldestChapter(floor uint64) (f *filed, upTo uint64, err error) {
 }
 
 func (x *extracts) noteNewest(height uint64, seals []*wire.ExtractSeal, link func(*wire.ExtractSeal) extract.Link) {
-	newest := &newestExtracts{height: height}
+	newest := &newestExtracts{height, make(map[wire.TopicID]extract.Link, len(seals))}
 	for _, seal := range seals {
-		newest.links = append(newest.links, link(seal))
+		newest.links[wire.TopicID(seal.Topic)] = link(seal)
 	}
 	x.newest.Store(newest)
 }

@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,10 +32,10 @@ type extracts struct {
 	before map[extract.Link]extract.Link
 }
 
-// newestExtracts names each topic's last extract at or below a height, topic 1 first.
+// newestExtracts names each topic's last extract at or below a height.
 type newestExtracts struct {
 	height uint64
-	links  []extract.Link
+	links  map[wire.TopicID]extract.Link
 }
 
 func newExtracts(chapters *catalog, names []string) *extracts {
@@ -80,8 +81,10 @@ func (x *extracts) floor(topic wire.TopicID) (uint64, bool) {
 }
 
 func floorIn(all *wire.Floors, topic wire.TopicID) (uint64, bool) {
-	if floors := all.GetTopics(); topic > 0 && int64(topic) <= int64(len(floors)) {
-		return floors[topic-1], true
+	if i, ok := all.Find(topic); ok {
+		return all.Topics[i], true
+	} else if all.Forgot(topic) {
+		return math.MaxInt64, true
 	}
 	return 0, false
 }
@@ -89,7 +92,7 @@ func floorIn(all *wire.Floors, topic wire.TopicID) (uint64, bool) {
 // kept returns a topic's sound extracts above its floor.
 func (x *extracts) kept(topic wire.TopicID) keys {
 	floor, ok := x.floor(topic)
-	if !ok {
+	if !ok || floor == math.MaxInt64 {
 		return keys{}
 	}
 	return x.catalog(topic).present().beyond(floor)
@@ -102,7 +105,7 @@ func (x *extracts) noneBetween(topic wire.TopicID, above, upTo uint64) bool {
 		return true
 	}
 	newest := x.newest.Load()
-	return newest != nil && newest.height >= upTo && (int(topic) > len(newest.links) || newest.links[topic-1].Height <= above)
+	return newest != nil && newest.height >= upTo && newest.links[topic].Height <= above
 }
 
 // find is History.find, for a goal that is met before the oldest chapter here, whose laneSpan it is given.
@@ -140,9 +143,9 @@ func (x *extracts) visitCatalogs(visit func(topic wire.TopicID, floor uint64, ne
 	if newest == nil {
 		return
 	}
-	for i, link := range newest.links {
-		if floor, ok := x.floor(wire.TopicID(i + 1)); ok && link.Height > floor {
-			visit(wire.TopicID(i+1), floor, link)
+	for _, topic := range slices.Sorted(maps.Keys(newest.links)) {
+		if floor, ok := x.floor(topic); ok && newest.links[topic].Height > floor {
+			visit(topic, floor, newest.links[topic])
 		}
 	}
 }
@@ -174,7 +177,11 @@ func (x *extracts) trim(upTo uint64) (err error) {
 	for _, topic := range x.topics() {
 		floor, _ := x.floor(topic)
 		_, trimErr := x.catalog(topic).trim(min(floor, upTo))
-		err = errors.Join(err, trimErr)
+		if err = errors.Join(err, trimErr); trimErr == nil && x.floors.Load().Forgot(topic) && x.catalog(topic).all().len() == 0 {
+			x.mu.Lock()
+			delete(x.catalogs, topic)
+			x.mu.Unlock()
+		}
 	}
 	return err
 }

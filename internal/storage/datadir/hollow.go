@@ -23,10 +23,14 @@ type laneStarts struct {
 
 // removed reports whether a goal is met within what retention has taken from a lane.
 func (l *laneStarts) removed(id lane.ID, met Goal) bool {
-	if l == nil || int(id.Topic) > len(l.marks) {
+	if l == nil {
 		return false
 	}
-	floor := l.marks[id.Topic-1]
+	i, ok := l.floors.Find(id.Topic)
+	if !ok || i >= len(l.marks) {
+		return l.floors.Forgot(id.Topic)
+	}
+	floor := l.marks[i]
 	return !met.Holds(chapter.Extent{
 		Bounds: chapter.Bounds{After: max(floor.GetHeight(), floor.GetInside()), Since: floor.GetBlockTime()}, Start: lane.Head{End: l.of(id)},
 	})

@@ -36,10 +36,11 @@ func (s *Dir) followStored(m *Manifest) error {
 		voted, _ := identity.LostOf(snapshot.GetControl().GetCluster()) // it was valid when it was written
 		s.History.Follow(voted)
 		s.History.extracts.starts.Store(&laneStarts{floors: s.latest().floors, of: func(id lane.ID) uint64 {
-			if int(id.Topic) > len(snapshot.Topics) {
+			i, ok := identity.TopicIndex(snapshot.GetControl().GetCluster(), id.Topic)
+			if !ok || i >= len(snapshot.Topics) {
 				return math.MaxUint64
 			}
-			return lane.At(snapshot.Topics[id.Topic-1].Starts, id.Number)
+			return lane.At(snapshot.Topics[i].Starts, id.Number)
 		}})
 	}
 	if m != nil {
@@ -141,8 +142,10 @@ func (x *extracts) pastLost(topic wire.TopicID, link extract.Link) extract.Link 
 // absent is the error for what lies in the extracts just below a height, which are not here. With ErrLost
 // comes the lane's end before them.
 func (x *extracts) absent(id lane.ID, below uint64) (p laneSpan, err error) {
-	if newest := x.newest.Load(); newest != nil && int(id.Topic) <= len(newest.links) {
-		below = min(below, newest.links[id.Topic-1].Height)
+	if newest := x.newest.Load(); newest != nil {
+		if link, ok := newest.links[id.Topic]; ok {
+			below = min(below, link.Height)
+		}
 	}
 	older := x.pastLost(id.Topic, extract.Link{Height: below}).Height
 	if older == below {

@@ -49,8 +49,9 @@ func (s *Dir) thin(k key, floors *wire.Floors) (whole bool, _ error) {
 	}
 	events := f.Stretches(f.AllRows(), rows, func(uint32) bool { return true })
 	kept := func(e chapter.Stretch) bool {
-		topic, r := int(e.Lane.Topic), keptPart(e, floors)
-		return r.From < r.To && (topic > len(floors.Topics) || floors.Topics[topic-1] < k.height)
+		r := keptPart(e, floors)
+		floor, _ := floorIn(floors, e.Lane.Topic)
+		return r.From < r.To && floor < k.height
 	}
 	if !s.Bundles.places.present().has(k) { // the disk had no room for any of its bundles
 		return !slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(events))...), kept), nil

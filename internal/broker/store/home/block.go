@@ -93,6 +93,9 @@ func (d *blockDecoder) sortGrowth(b *block, changes []*wire.TopicChanges, m *wir
 	rows, entries := decodeRows(m.Rows, b.Time, m.Height)
 	b.wanted = make([]wantedRun, 0, len(runs))
 	for _, topic := range changes {
+		if len(topic.Lanes)+len(topic.Starts) == 0 { // it is forgotten
+			delete(d.chains, wire.TopicID(topic.Topic))
+		}
 		b.Unread = slices.Grow(b.Unread, len(topic.Lanes))
 		for i, number := range topic.Lanes {
 			id := lane.ID{Topic: wire.TopicID(topic.Topic), Number: number}

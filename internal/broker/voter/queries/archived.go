@@ -134,7 +134,8 @@ func (s *Server) seal(peer identity.Peer, topic wire.TopicID, query *wire.Query)
 	if denial := s.denyUnlessArchiver(peer, topic); denial != nil {
 		return denial, nil
 	}
-	if topic == 0 || int64(topic) > int64(len(last.archives)) {
+	index, listed := identity.TopicIndex(last.cluster.Config, topic)
+	if !listed || index >= len(last.archives) {
 		return refuse(wire.Refusal_NOT_FOUND, "there is no such topic"), nil
 	}
 	seal, time, err := s.cfg.History.SealAt(topic, query.Height)
@@ -143,7 +144,7 @@ func (s *Server) seal(peer identity.Peer, topic wire.TopicID, query *wire.Query)
 	if query.TimeSteps && seal.GetDisk() == 0 { // by which an archive with no step shows that the last has expired
 		info.Retention.Next = &wire.ExtractSeal{Since: seal.GetSince()}
 	}
-	for _, a := range last.archives[topic-1] {
+	for _, a := range last.archives[index] {
 		info.Retention.Archives = append(info.Retention.Archives, &wire.ArchiveStanding{Member: a.Member, From: a.From, Expired: a.Expired})
 	}
 	return &wire.QueryAnswer{
