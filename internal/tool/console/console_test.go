@@ -76,7 +76,12 @@ func send(t *testing.T, cluster *tallytest.Cluster, topic string, lanes ...int) 
 
 // work runs a worker of the usual group until the test ends, or until it is told to leave.
 func work(t *testing.T, client *tallylog.Client, name string, handle tallylog.Handler) (leave func()) {
-	worker, err := client.NewWorker(tallylog.WorkerConfig{Group: tallytest.Group, Name: name, LeaveTimeout: mustHappen}, handle)
+	return workOn(t, client, tallylog.WorkerConfig{Name: name}, handle)
+}
+
+func workOn(t *testing.T, client *tallylog.Client, config tallylog.WorkerConfig, handle tallylog.Handler) (leave func()) {
+	config.Group, config.LeaveTimeout = tallytest.Group, mustHappen
+	worker, err := client.NewWorker(config, handle)
 	check(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)

@@ -37,6 +37,7 @@ type assignment struct {
 	State     tallylog.GroupState `json:"state"`
 
 	id, version uint64
+	topics      []string
 }
 
 type lane struct {
@@ -60,8 +61,21 @@ type lane struct {
 	Own     float64 `json:"own"`
 	OwnLate bool    `json:"own_late"`
 
+	// Topics is set in a group of several. Lag is then their sum, and Committed is of Topic, which is failing or else has waited longest.
+	Topic  string   `json:"topic,omitempty"`
+	Topics []strand `json:"topics,omitempty"`
+
+	done        uint64    // the committed events of all topics
 	ownedSince  time.Time // zero if that was before the console looked
 	waitedBelow uint64    // the lane's end when WaitedWith was last seen to hold it
+}
+
+// strand is one topic's part of a lane.
+type strand struct {
+	Topic     string  `json:"topic"`
+	Committed uint64  `json:"committed"`
+	Lag       uint64  `json:"lag"`
+	Oldest    float64 `json:"oldest"`
 }
 
 type position struct {
@@ -122,10 +136,47 @@ func (c *Console) takeLanes(g *group, info *tallylog.GroupInfo) {
 
 func newLane(l tallylog.GroupLane, lateAge time.Duration) lane {
 	return lane{
-		Lane: l.Lane, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, Lag: l.End - l.Committed, Moving: l.Moving, Trouble: l.Trouble,
+		Lane: l.Lane, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, done: l.Committed, Lag: l.End - l.Committed, Moving: l.Moving, Trouble: l.Trouble,
 		Paused: l.Paused, PauseAskedBy: l.PauseAskedBy, PausedByVote: l.PausedByVote, Finished: l.Finished, WaitsFor: (*position)(l.WaitsFor),
 		Oldest: l.Lag.Seconds(), Late: l.Late(lateAge), Own: l.Lag.Seconds(), OwnLate: l.Late(lateAge),
 	}
+}
+
+// lanesOf gives one for each number, whatever the count of topics.
+func lanesOf(info *tallylog.GroupInfo, lateAge time.Duration) []lane {
+	topics := len(topicsOf(info))
+	lanes := make([]lane, len(info.Lanes)/max(topics, 1))
+	for number := range lanes {
+		whole := info.Lanes[number]
+		if topics == 1 {
+			lanes[number] = newLane(whole, lateAge)
+			continue
+		}
+		var strands []strand
+		var lag, done uint64
+		shown := whole
+		for place := range topics {
+			l := info.Lanes[place*len(lanes)+number]
+			if shown.Trouble == "" && (l.Trouble != "" || l.Committed < l.End && (l.Lag > shown.Lag || shown.Committed == shown.End)) {
+				shown = l
+			}
+			whole.Lag, whole.Finished, whole.WaitsFor = max(whole.Lag, l.Lag), whole.Finished && l.Finished, cmp.Or(whole.WaitsFor, l.WaitsFor)
+			strands, lag, done = append(strands, strand{l.Topic, l.Committed, l.End - l.Committed, l.Lag.Seconds()}), lag+l.End-l.Committed, done+l.Committed
+		}
+		l := newLane(whole, lateAge)
+		l.Topic, l.Committed, l.Trouble, l.Topics, l.Lag, l.done = shown.Topic, shown.Committed, shown.Trouble, strands, lag, done
+		lanes[number] = l
+	}
+	return lanes
+}
+
+func topicsOf(info *tallylog.GroupInfo) (topics []string) {
+	for i, l := range info.Lanes {
+		if i == 0 || l.Topic != info.Lanes[i-1].Topic {
+			topics = append(topics, l.Topic)
+		}
+	}
+	return topics
 }
 
 // follow charges a lane's wait to whoever had it, by how it looked the last time.
@@ -133,14 +184,14 @@ func (l *lane) follow(old lane, lateAge time.Duration) {
 	l.ownedSince, l.WaitedWith, l.waitedBelow = old.ownedSince, old.WaitedWith, old.waitedBelow
 	if l.Owner != old.Owner {
 		if l.ownedSince = time.Now(); old.Owner != 0 && old.OwnLate {
-			l.WaitedWith, l.waitedBelow = old.Owner, old.Committed+old.Lag
+			l.WaitedWith, l.waitedBelow = old.Owner, old.done+old.Lag
 		}
 	}
 	held := time.Since(l.ownedSince)
 	if held.Seconds() < l.Oldest {
 		l.Own, l.OwnLate = held.Seconds(), l.Late && held >= lateAge
 	}
-	if held.Seconds() >= l.Oldest || l.Committed >= l.waitedBelow {
+	if held.Seconds() >= l.Oldest || l.done >= l.waitedBelow {
 		l.WaitedWith = 0
 	}
 }
@@ -148,10 +199,9 @@ func (l *lane) follow(old lane, lateAge time.Duration) {
 // newAssignment lists the present workers, and then those of the old one that have gone, latest first.
 func newAssignment(info *tallylog.GroupInfo, old *assignment, lateAge time.Duration) *assignment {
 	a := &assignment{Workers: []worker{}, Penalties: []penalty{}, State: info.State(), id: info.ID, version: info.Version}
-	for i, l := range info.Lanes {
-		if a.Lanes = append(a.Lanes, newLane(l, lateAge)); old != nil && i < len(old.Lanes) {
-			a.Lanes[i].follow(old.Lanes[i], lateAge)
-		}
+	a.Lanes, a.topics = lanesOf(info, lateAge), topicsOf(info)
+	for i := 0; old != nil && i < min(len(a.Lanes), len(old.Lanes)); i++ {
+		a.Lanes[i].follow(old.Lanes[i], lateAge)
 	}
 	for _, p := range info.Penalties {
 		a.Penalties = append(a.Penalties, penalty{p.Member, p.Strikes, p.Reason})
@@ -188,13 +238,29 @@ func (c *Console) snapshot(g *group) (group, time.Time) {
 	return *g, time.Now()
 }
 
+// movesOf looks in one topic, since each has them all.
+func (c *Console) movesOf(g group) history[tallylog.LaneMove] {
+	h := history[tallylog.LaneMove]{g.Name, c.client.Moves, moveTime}
+	if a := g.Lanes.Value; a != nil && len(a.topics) > 1 {
+		return h.in(a.topics[0])
+	}
+	return h
+}
+
+func (c *Console) rejectedOf(g group) history[tallylog.RejectedEvent] {
+	h := history[tallylog.RejectedEvent]{g.Name, c.client.Rejected, rejectionTime}
+	if a := g.Lanes.Value; a != nil && len(a.topics) > 1 {
+		return h.across(a.topics)
+	}
+	return h
+}
+
 func (c *Console) askHistory(ctx context.Context, g *group) {
 	known, now := c.snapshot(g)
 	if known.Lanes.Value == nil {
 		return // it could not tell if the group were made again meanwhile
 	}
-	moves := known.moves.update(ctx, history[tallylog.LaneMove]{g.Name, c.client.Moves, moveTime}, now)
-	rejected := known.rejected.update(ctx, history[tallylog.RejectedEvent]{g.Name, c.client.Rejected, rejectionTime}, now)
+	moves, rejected := known.moves.update(ctx, c.movesOf(known), now), known.rejected.update(ctx, c.rejectedOf(known), now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	g.moves, g.rejected = moves, rejected
@@ -256,8 +322,8 @@ func (o older[T]) before(r recent[T], timeOf func(T) time.Time) recent[T] {
 func (c *Console) askOlder(ctx context.Context) {
 	for _, g := range c.watchedGroups() {
 		known, now := c.snapshot(g)
-		rejected := known.olderRejected.search(ctx, history[tallylog.RejectedEvent]{g.Name, c.client.Rejected, rejectionTime}, known.rejected, now)
-		moves := known.olderMoves.search(ctx, history[tallylog.LaneMove]{g.Name, c.client.Moves, moveTime}, known.moves, now)
+		rejected := known.olderRejected.search(ctx, c.rejectedOf(known), known.rejected, now)
+		moves := known.olderMoves.search(ctx, c.movesOf(known), known.moves, now)
 		c.mu.Lock()
 		g.olderMoves, g.olderRejected = moves, rejected
 		c.mu.Unlock()

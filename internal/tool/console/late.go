@@ -30,18 +30,18 @@ type haltedGroup struct {
 	Lag    uint64 `json:"lag"`
 }
 
-func newHaltedGroup(name string, info *tallylog.GroupInfo) haltedGroup {
-	count := func(test func(tallylog.GroupLane) bool) int {
-		return quorum.Count(info.Lanes, func(l tallylog.GroupLane) bool { return !l.Finished && test(l) })
+func newHaltedGroup(name string, state tallylog.GroupState, lanes []lane) haltedGroup {
+	count := func(test func(lane) bool) int {
+		return quorum.Count(lanes, func(l lane) bool { return !l.Finished && test(l) })
 	}
 	g := haltedGroup{
-		Group: name, State: info.State(), Lanes: count(func(tallylog.GroupLane) bool { return true }),
-		Paused: count(func(l tallylog.GroupLane) bool { return l.Paused }),
-		ByVote: count(func(l tallylog.GroupLane) bool { return l.PausedByVote }),
-		Asked:  count(func(l tallylog.GroupLane) bool { return l.Paused && len(l.PauseAskedBy) > 0 }),
+		Group: name, State: state, Lanes: count(func(lane) bool { return true }),
+		Paused: count(func(l lane) bool { return l.Paused }),
+		ByVote: count(func(l lane) bool { return l.PausedByVote }),
+		Asked:  count(func(l lane) bool { return l.Paused && len(l.PauseAskedBy) > 0 }),
 	}
-	for _, l := range info.Lanes {
-		g.Lag += l.End - l.Committed
+	for _, l := range lanes {
+		g.Lag += l.Lag
 	}
 	return g
 }
@@ -73,19 +73,19 @@ func (c *Console) describe(ctx context.Context, name string) (*tallylog.GroupInf
 }
 
 func (c *Console) noteStanding(name string, info *tallylog.GroupInfo) {
-	late, lateAge := lateGroup{LateGroup: tallylog.LateGroup{Group: name}}, c.lateAge(name)
-	for _, l := range info.Lanes {
-		if !l.Late(lateAge) || info.Overtaken {
+	late, lanes := lateGroup{LateGroup: tallylog.LateGroup{Group: name}}, lanesOf(info, c.lateAge(name))
+	for _, l := range lanes {
+		if !l.Late || info.Overtaken {
 			continue
 		}
 		if late.Lanes++; l.Owner != 0 {
 			late.Owned++
 		}
-		if late.Worst == nil || l.Lag.Seconds() > late.Worst.Oldest {
-			late.Worst = new(newLane(l, lateAge))
+		if late.Worst == nil || l.Oldest > late.Worst.Oldest {
+			late.Worst = &l
 		}
 	}
-	c.standings[name] = standing{late, newHaltedGroup(name, info)}
+	c.standings[name] = standing{late, newHaltedGroup(name, info.State(), lanes)}
 }
 
 func (c *Console) haltedGroups() []haltedGroup {

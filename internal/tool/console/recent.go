@@ -50,6 +50,38 @@ func (h history[T]) keptSince(ctx context.Context, since time.Time) iter.Seq2[T,
 	}
 }
 
+// in returns the part of a history that is kept with one of the group's topics.
+func (h history[T]) in(topic string) history[T] {
+	return history[T]{h.group, func(ctx context.Context, filter tallylog.HistoryFilter) iter.Seq2[T, error] {
+		filter.Topic = topic
+		return h.read(ctx, filter)
+	}, h.timeOf}
+}
+
+// across merges several such parts. It gives no entry unless it has read them all, since readOn would go on from there.
+func (h history[T]) across(topics []string) history[T] {
+	return history[T]{h.group, func(ctx context.Context, filter tallylog.HistoryFilter) iter.Seq2[T, error] {
+		return func(yield func(T, error) bool) {
+			var all []T
+			for _, topic := range topics {
+				var own []T
+				for entry, err := range h.in(topic).keptSince(ctx, filter.Since) {
+					if err != nil {
+						yield(entry, err)
+						return
+					}
+					own = append(own[max(len(own)-maxRecent, 0):], entry) // one more than fits shows that some were cut
+				}
+				all = append(all, own...)
+			}
+			slices.SortStableFunc(all, func(a, b T) int { return h.timeOf(a).Compare(h.timeOf(b)) })
+			for i := 0; i < len(all) && yield(all[i], nil); {
+				i++
+			}
+		}
+	}, h.timeOf}
+}
+
 func moveTime(m tallylog.LaneMove) time.Time           { return m.Time }
 func rejectionTime(r tallylog.RejectedEvent) time.Time { return r.Time }
 

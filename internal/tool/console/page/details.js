@@ -5,7 +5,7 @@ import { brokerDetails, storeDetails } from "./brokers.js";
 import { $, chosen, facts, html, show } from "./dom.js";
 import { age, count, plural } from "./format.js";
 import { inherited, isLate, lagLevel, overtaken, penaltyName, penaltyOf, waited, workerLink } from "./group.js";
-import { heldList, moveList, rejectedList } from "./lists.js";
+import { heldList, moveList, rejectedList, topicList } from "./lists.js";
 
 const missing = (title, why) => ({ title, level: "warn", why });
 const lateLanes = (worker) => `${count(worker.lanes.filter((lane) => lane.own_late).length)} of its ${plural(worker.lanes.length, "lane")}`;
@@ -27,13 +27,14 @@ function hindrance(group, lane, owner) {
 }
 
 function whyLane(group, lane, owner) {
+  const offset = lane.topic ? `${lane.committed} of ${lane.topic}` : lane.committed;
   if (!lane.lag) return "Every event is committed.";
   if (!owner) return group.present ? "It waits for an owner." : "Nobody handles it, since the group has no workers.";
-  if (lane.trouble) return `Its owner's handler keeps failing at offset ${lane.committed}.`;
+  if (lane.trouble) return `Its owner's handler keeps failing at offset ${offset}.`;
   if (lane.moving) return `Its owner has been asked to hand it over (${lane.moving}).`;
-  if (!isLate(lane)) return lagLevel(lane) > 1 ? `Offset ${lane.committed} has waited ${age(lane.oldest)}, which is within the stall age.` : "It is on time.";
-  if (!lane.own_late) return `Offset ${lane.committed} has waited ${age(lane.oldest)}, but only ${age(lane.own)} with its present owner.`;
-  return `Offset ${lane.committed} has waited ${age(lane.oldest)}. The owner reports no error, and is late in ${lateLanes(owner)}.`;
+  if (!isLate(lane)) return lagLevel(lane) > 1 ? `Offset ${offset} has waited ${age(lane.oldest)}, which is within the stall age.` : "It is on time.";
+  if (!lane.own_late) return `Offset ${offset} has waited ${age(lane.oldest)}, but only ${age(lane.own)} with its present owner.`;
+  return `Offset ${offset} has waited ${age(lane.oldest)}. The owner reports no error, and is late in ${lateLanes(owner)}.`;
 }
 
 function laneDetails(group, number, picked) {
@@ -50,16 +51,19 @@ function laneDetails(group, number, picked) {
     facts: facts({
       Owner: html("span", {}, workerLink(group, lane.owner), inherited(group, lane)),
       "Last error": lane.trouble && html("span", { class: "trouble" }, chosen(lane.trouble)),
-      "Committed offset": `${lane.committed}`,
-      Lag: `${plural(lane.lag, "event")}; the lane ends at ${lane.committed + lane.lag}`,
+      "Committed offset": !lane.topics && `${lane.committed}`,
+      Lag: plural(lane.lag, "event") + (lane.topics ? "" : `; the lane ends at ${lane.committed + lane.lag}`),
       Oldest: html("span", {}, waited(lane), html("span", { class: "quiet" }, ` · the stall age is ${group.stall_age}`)),
       Epoch: `${lane.epoch}`,
       Moving: lane.moving,
       "Pause asked by": lane.pause_asked_by?.join(", "),
       Penalty: penalty(group, owner?.member),
-      "Next event": lane.lag && html("code", {}, `tallylog consume ${group.topic} --lanes ${lane.lane} --offset ${lane.committed} -n 1`),
+      "Next event": lane.lag && html("code", {}, `tallylog consume ${lane.topic ?? group.topic} --lanes ${lane.lane} --offset ${lane.committed} -n 1`),
     }),
-    lists: picked && { Moves: moveList(group, picked.moves, flag), "Rejected events": rejectedList(group, picked.rejected, flag) },
+    lists: {
+      ...(lane.topics && { Topics: topicList(lane) }),
+      ...(picked && { Moves: moveList(group, picked.moves, flag), "Rejected events": rejectedList(group, picked.rejected, flag) }),
+    },
   };
 }
 

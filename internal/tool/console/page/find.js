@@ -4,6 +4,7 @@ import { go, link } from "./address.js";
 import { storePlace, storeState } from "./brokers.js";
 import { $, chosen, html, note, show } from "./dom.js";
 import { count } from "./format.js";
+import { topicsOf } from "./group.js";
 
 const mostFound = 12;
 
@@ -17,7 +18,7 @@ function things({ status, cluster }, group) {
     ...brokers.map((b) => ["Broker", b.id, `${b.member} ${b.address}`, { broker: b.member }]),
     ...[...(group?.workers.values() ?? [])].map((w) => [w.gone ? "Former worker" : "Worker", w.id, `${w.member} ${w.name}`, { worker: w.id }]),
     ...brokers.flatMap((b) => b.stores.map((s, i) => ["Store", i, `${b.member} ${s.address} ${storeState(b, s)}`, storePlace(b, s)])),
-    ...(cluster.value?.groups ?? []).map((g) => ["Group", "", `${g.name} ${g.topic}`, { group: g.name }]),
+    ...(cluster.value?.groups ?? []).map((g) => ["Group", "", `${g.name} ${topicsOf(g).join(" ")}`, { group: g.name }]),
   ];
 }
 

@@ -29,6 +29,8 @@ export function groupOf({ group, cluster }) {
   };
 }
 
+export const topicsOf = (group) => group.topics ?? [group.topic];
+
 export const overtaken = "Retention has removed events that the group had not committed, so it cannot go on. Delete it, and create it again.";
 
 export const laneLink = (lane) => link({ lane }, `${lane}`);

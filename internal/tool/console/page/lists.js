@@ -1,7 +1,7 @@
 // The tables of a group's members, lanes, workers, moves and rejected events.
 
 import { $, chosen, html, note, show, svg, table } from "./dom.js";
-import { bytes, clock, count, moment } from "./format.js";
+import { age, bytes, clock, count, moment } from "./format.js";
 import { furthestFirst, inherited, isLate, laneLink, penaltyName, penaltyOf, total, waited, workerLink } from "./group.js";
 import { colourOf } from "./maps.js";
 
@@ -33,6 +33,9 @@ const laneList = (lanes, heading, cell, ifEmpty) =>
     (lane) => [laneLink(lane.lane), count(lane.lag), waited(lane), cell(lane)], ifEmpty);
 
 export const heldList = (worker) => laneList(worker.lanes, "Last error", (lane) => trouble(lane.trouble), "None.");
+
+export const topicList = (lane) =>
+  [table({ Topic: "wide", Committed: "figure", Lag: "figure", Oldest: "figure" }, lane.topics.map((t) => [t.topic, `${t.committed}`, count(t.lag), age(t.oldest)]))];
 
 const standstill = (lane) => (lane.paused || lane.waits_for) && html("mark", { class: "warn" }, lane.paused ? "paused" : `waits for lane ${lane.waits_for.lane}`);
 
@@ -75,7 +78,7 @@ export const moveList = (group, moves, flag = "") =>
 
 export const rejectedList = (group, rejected, flag = "") =>
   history(rejected, `rejected ${group.name}${flag}`, { Time: "", Lane: "figure", Offset: "figure", "Worker and reason": "wide" }, (r) => [
-    when(r.time), laneLink(r.lane), `${r.offset}`, html("span", {}, workerLink(group, r.worker, r.member), html("div", {}, chosen(r.reason))),
+    when(r.time), laneLink(r.lane), r.topic ? `${r.topic} ${r.offset}` : `${r.offset}`, html("span", {}, workerLink(group, r.worker, r.member), html("div", {}, chosen(r.reason))),
   ]);
 
 export function showLists(group, { moves, causes, rejected }) {

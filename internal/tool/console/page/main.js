@@ -7,7 +7,7 @@ import { showDetails } from "./details.js";
 import { $, html, show } from "./dom.js";
 import { offerSearch } from "./find.js";
 import { clock } from "./format.js";
-import { groupOf } from "./group.js";
+import { groupOf, topicsOf } from "./group.js";
 import { showHealth, showVerdict } from "./health.js";
 import { showLists, showStandings } from "./lists.js";
 import { showMaps } from "./maps.js";
@@ -41,7 +41,7 @@ function showView(view) {
   if (view.group && !place().group) history.replaceState(null, "", addressOf({ group: view.group.name, ...place() }));
   show($("clock"), `${clock(view.now)} UTC`);
   show($("cluster"), cluster?.name);
-  show($("groups"), ...(cluster?.groups ?? []).map((g) => html("option", { value: g.name }, `${g.name} (${g.topic})`)));
+  show($("groups"), ...(cluster?.groups ?? []).map((g) => html("option", { value: g.name }, `${g.name} (${topicsOf(g).join(", ")})`)));
   if ($("groups").value !== place().group) $("groups").value = place().group;
   showHealth(view);
   showAge();
