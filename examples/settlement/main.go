@@ -86,6 +86,9 @@ func command() *cobra.Command {
 	connect("work-separate DB", "Settle into a bank's own database, by the commit ledger", 1, usualPatience, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, _ []string) error {
 		return workSeparate(ctx, c, db)
 	})
+	connect("work-orders DB", "Book orders and their cancellations, from two topics", 1, usualPatience, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, _ []string) error {
+		return workOrders(ctx, c, db)
+	})
 	root.AddCommand(&cobra.Command{Use: "net", Short: "Net payments by account, into another topic", Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
 		return withClient(cmd.Context(), workNetting)
 	}})

@@ -24,6 +24,14 @@ CREATE VIEW balances AS
 -- For a shared database.
 CREATE TABLE fences (lane integer PRIMARY KEY, epoch bigint NOT NULL, next bigint NOT NULL);
 
+-- For orders and their cancellations. A lane has one epoch, and a next offset in each topic.
+CREATE TABLE order_fences (lane integer PRIMARY KEY, epoch bigint NOT NULL, next jsonb NOT NULL);
+CREATE TABLE orders (
+	id text NOT NULL, payer text NOT NULL, payee text NOT NULL, cents bigint NOT NULL,
+	cancelled boolean NOT NULL DEFAULT false
+);
+CREATE INDEX ON orders (payer, id);
+
 -- For separate databases.
 CREATE TABLE ledgers (id bigint PRIMARY KEY); -- of the groups whose commits may credit staged payments
 CREATE TABLE staged (
