@@ -67,6 +67,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [kafka-one-connection](decisions/kafka-one-connection.md) | A Kafka caller works in one group of a topic, and each connection is served with no gap |
 | [ends-without-a-block](decisions/ends-without-a-block.md) | A quorum that has executed what it accepted says where a lane ends |
 | [kafka-users-and-groups](decisions/kafka-users-and-groups.md) | An unknown group is the member's own, and each user has a profile |
+| [kafka-several-topics](decisions/kafka-several-topics.md) | A Kafka consumer has a lane in all its group's topics or in none, and librdkafka is sent to fetch a refusal's reason |
 | [exactly-once](decisions/exactly-once.md) | A commit rides in the batch of its results |
 | [splits](decisions/splits.md) | A split's new lanes wait for their parents |
 | [several-topics](decisions/several-topics.md) | One table of lanes serves several topics, whose events go in the order of blocks |
@@ -75,6 +76,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [disk-layout](decisions/disk-layout.md) | Payloads go into recycled segments, and the index into chapters |
 | [own-groups](decisions/own-groups.md) | A member's own groups travel with the configuration, but take no version |
 | [retention](decisions/retention.md) | Each topic has its own floor, and a full cluster can drain |
+| [forgotten-topics](decisions/forgotten-topics.md) | A deleted topic leaves every list when its room is needed, and its id and name stay used |
 | [short-disks](decisions/short-disks.md) | Appends wait before disks fill, and nothing is removed early |
 | [recovery](decisions/recovery.md) | Brokers jump to checkpoints, and admins sign a plan when more than f disks are lost |
 | [eras](decisions/eras.md) | A recovery seals the old era and certifies a cut, with no leader |
