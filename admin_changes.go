@@ -99,7 +99,7 @@ func AddDictionary(topic string, samples [][]byte) Change {
 }
 
 // DeleteTopic ends a topic that has no group, and removes its events once its archives have them. Its name cannot be
-// used again. From version 7 of the rules, a later proposal takes its place if it needs that and no archive is listed.
+// used again. From version 7 of the rules, a later proposal takes its place if it needs that, unless it has archives or an archive age.
 func DeleteTopic(name string) Change {
 	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) error {
 		c.Topics[i].Deleted, c.Topics[i].RetentionAge, c.Topics[i].RetentionBytes = true, 0, 0
@@ -249,7 +249,7 @@ func changeNamed[T interface{ GetName() string }](kind, name string, list func(*
 	return Change{apply: func(c *wire.Cluster) error {
 		i := slices.IndexFunc(list(c), func(x T) bool {
 			topic, _ := any(x).(*wire.Topic)
-			return x.GetName() == name && (!topic.GetDeleted() || len(topic.GetArchives()) > 0) // so that a dead archive can be unlisted
+			return x.GetName() == name && (!topic.GetDeleted() || identity.IsInArchives(topic)) // so that a dead archive can be unlisted
 		})
 		if i < 0 {
 			return fmt.Errorf("%s %q %w", kind, name, ErrNotFound)

@@ -171,6 +171,16 @@ func TestAnArchiveReadsAsTheClusterDoesThroughADictionaryASplitAndADeletion(t *t
 		if _, e := r.prove(all[119].Lane, all[119].Offset); !bytes.Equal(e.Value, all[119].Value) || r.verify().Events != 160 {
 			t.Errorf("it has %+v, and proves %+v", r.verify(), e)
 		}
+		applyChanges(t, cluster, tallylog.UpdateTopic(tallytest.Topic, func(t *tallylog.TopicConfig) { t.Archives = nil }))
+		var crowd []tallylog.Change
+		for i := range identity.MaxTopics {
+			crowd = append(crowd, tallylog.CreateTopic(everyones(fmt.Sprint("new-", i), 1)))
+		}
+		applyChanges(t, cluster, crowd...)
+		time.Sleep(70 * time.Second)
+		if _, e := r.prove(all[119].Lane, all[119].Offset); !bytes.Equal(e.Value, all[119].Value) || r.verify().Events != 160 {
+			t.Errorf("once the cluster has forgotten the topic, it has %+v, and proves %+v", r.verify(), e)
+		}
 	})
 }
 

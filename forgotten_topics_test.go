@@ -128,7 +128,10 @@ func TestDeletedTopicsGiveUpTheirLanes(t *testing.T) {
 				must(t, err)
 			}
 		}
-		_, err := admin.Propose(t.Context(), "", tallylog.SplitTopic(tallytest.Topic, identity.MaxLanes))
+		split, err := admin.Propose(t.Context(), "", tallylog.SplitTopic(tallytest.Topic, identity.MaxLanes))
 		must(t, err)
+		if strings.Contains(fmt.Sprint(split), "for good") {
+			t.Errorf("the proposal seems to bring a topic back: %v", split)
+		}
 	})
 }

@@ -45,6 +45,10 @@ func DifferencesOfParts(whole, old, next *wire.Cluster) []Difference {
 	}
 	var differences []Difference
 	for _, subject := range keysOfBoth(before, after) {
+		if before[subject]["deleted"] != "" && after[subject] == nil { // or it would seem to be brought back
+			differences = append(differences, Difference{subject, "forgotten", "", "it was deleted, and its room is needed"})
+			continue
+		}
 		for _, setting := range keysOfBoth(before[subject], after[subject]) {
 			if was, is := before[subject][setting], after[subject][setting]; was != is {
 				differences = append(differences, Difference{subject, setting, was, is})

@@ -15,13 +15,18 @@ A topic's id was its place in the configuration's list, and a deleted one stayed
 
 ## The rules
 
-Under the seventh rules, a proposal may *forget* a topic that was deleted in an earlier block, and lists no archive and no loss. Clients do that only when a proposal needs the room, so a cluster within the old limits works as it did.
+Under the seventh rules, a proposal may *forget* a topic that was deleted in an earlier block, and has no archive, no `archive_age` and no loss. Clients do that only when a proposal needs the room, so a cluster within the old limits works as it did.
 
 - **Ids.** The highest id stays listed, and each new topic gets the next. So no counter is needed, and a client that skips versions can still check that no id comes back.
 - **Names.** Certificates, topic keys, archives' folders and Kafka's topic ids go by the name. Brokers refuse any name that the history of votes has.
-- **Events.** Agreement cannot know whether retention has finished with a topic, so whatever is left goes at once. That is why archives must be unlisted first.
+- **Events.** Agreement cannot know whether retention has finished with a topic, so whatever is left goes at once. That is why archives must be unlisted first. An unlisted archiver would stop expiring steps once it could not see the age, so members must clear that too.
+- **Private topics.** A forgotten id counts as private, with no readers. The first version made it public, as any unknown id is, so a producer would have made a turned-back batch again in the clear.
 - **Chapters.** Floors list their topics' ids once there is a gap. An id in a gap keeps nothing, and later chapters leave out its lanes. The forgetting block always ends a chapter. Otherwise a broker that restarted from an unfinished one would drop those lanes earlier than the rest.
 - **Recoveries.** One that gives up the vote brings the deleted topic back, and gives the new id again. That was already so for any new topic, and clients and proofs go by the era.
+
+## Tried
+
+Four brokers with stores, as real processes, took 640 creations and 640 deletions in 7 minutes, with sends and reads in every eighth topic. No file of a deleted topic was left. A broker then caught up from an empty disk, and a live topic had all its events.
 
 ## What still grows
 

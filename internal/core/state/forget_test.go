@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -94,6 +95,9 @@ func TestForgottenTopicsLeaveNothingButTheirVotes(t *testing.T) {
 		wantOffsets(t, results(t, l.Send(p.Next(lane.Fields{Lane: made}, event(0, "kept"), lane.Fields{Lane: made})))[0], 0, uint64(i), 1)
 		if i == 80 {
 			settled = sizeBesideVotes()
+			if _, _, err := new(private.Writer).Encrypt(nil, o.Cluster, lane.Fields{Lane: gone}); err == nil || !o.Cluster.Private(gone.Topic) {
+				t.Error("a producer could make a send to it again, in the clear")
+			}
 			wantRefusal(t, results(t, l.Send(l.OpenProducer(1, "").Next(lane.Fields{Lane: gone})))[0].Refusal, wire.Refusal_NOT_FOUND)
 		}
 	}

@@ -12,8 +12,12 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// Private reports whether producers encrypt a topic's events.
-func (c *Cluster) Private(topic wire.TopicID) bool { return c.PrivateUnder(c.Rules(), c.Topic(topic)) }
+// Private reports whether producers encrypt a topic's events. A forgotten topic may have been
+// private, so a send that is made again for it must fail, and not go in the clear.
+func (c *Cluster) Private(topic wire.TopicID) bool {
+	t := c.Topic(topic)
+	return c.PrivateUnder(c.Rules(), t) || t == nil && topic > 0 && uint32(topic) < LastTopic(c.Config)
+}
 
 // PrivateUnder is Private for a topic as it was at any time. Before the fifth rules the members
 // were the founders, and a topic was private unless they all read it.

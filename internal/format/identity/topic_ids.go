@@ -41,10 +41,13 @@ func LastTopic(config *wire.Cluster) uint32 {
 	return 0
 }
 
-// mayForget holds once nothing waits for a topic's events. A list of losses may have those of all topics.
+// mayForget holds once nothing waits for a topic's events, and no archiver expires them. A list of losses may have those of all topics.
 func mayForget(rules Rules, t *wire.Topic) bool {
-	return rules >= SeventhRules && t.GetDeleted() && len(t.Archives) == 0 && len(t.Lost) == 0
+	return rules >= SeventhRules && t.GetDeleted() && !IsInArchives(t) && len(t.Lost) == 0
 }
+
+// IsInArchives reports whether archivers go by a topic's settings, which may then be changed even if it is deleted.
+func IsInArchives(t *wire.Topic) bool { return len(t.GetArchives()) > 0 || t.GetArchiveAge() > 0 }
 
 // MakeRoom has a next configuration forget the oldest deleted topics, as far as it must to keep within the limits.
 func (c *Cluster) MakeRoom(next *wire.Cluster) error {
@@ -60,13 +63,14 @@ func (c *Cluster) MakeRoom(next *wire.Cluster) error {
 		count, lanes = count-1, lanes-int(t.Lanes)
 		return true
 	})
-	awaited := slices.IndexFunc(next.Topics, func(t *wire.Topic) bool { return t.Deleted && len(t.Archives) > 0 })
+	awaited := slices.IndexFunc(next.Topics, func(t *wire.Topic) bool { return t.Deleted && IsInArchives(t) })
 	switch {
 	case !crowded() || !slices.ContainsFunc(next.Topics, (*wire.Topic).GetDeleted):
 	case c.Rules() < SeventhRules:
 		return fmt.Errorf("a cluster has at most %d topics with %d lanes, and version %d of the rules counts the deleted ones: run tallylog cluster upgrade first", MaxTopics, MaxTotalLanes, c.Rules())
 	case awaited >= 0:
-		return fmt.Errorf("a cluster has at most %d topics with %d lanes, and a deleted one counts while it lists archives: once those have all of it, run tallylog topic update %s --archives ''",
+		return fmt.Errorf("a cluster has at most %d topics with %d lanes, and a deleted one counts while it has archives or an archive_age: "+
+			"once those are done with it, run tallylog topic update %s --archives '' --archive-age 0",
 			MaxTopics, MaxTotalLanes, next.Topics[awaited].Name)
 	}
 	return nil

@@ -146,6 +146,9 @@ func CheckReaders(c *identity.Cluster, topic wire.TopicID) error {
 		return nil
 	}
 	name := c.Topic(topic).GetName()
+	if name == "" {
+		return fmt.Errorf("topic %s has been deleted", identity.TopicName(c.Config, topic))
+	}
 	if keyless := Keyless(c, topic); len(keyless) > 0 {
 		return fmt.Errorf("%w: topic %s is private, and the cluster has none for %s: see tallylog member reading-keys --help",
 			ErrNoReadingKey, name, strings.Join(keyless, ", "))

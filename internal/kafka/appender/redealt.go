@@ -101,7 +101,7 @@ func (c *Conn) probe(ctx context.Context, runs []*Run, topic *wire.Topic) (entri
 		for _, number := range append(lane.Forebears(topic, uint32(r.Partition)), uint32(r.Partition)) {
 			probes[number] = &Run{
 				Numbering: records.Numbering{ProducerID: r.ProducerID, ProducerEpoch: probeEpoch, Sequence: 1}, writer: r.writer,
-				Topic: r.Topic, Partition: int32(number), Events: []lane.Fields{{Lane: lane.ID{Topic: wire.TopicID(topic.Id), Number: number}}},
+				Topic: r.Topic, Partition: int32(number), Events: []lane.Fields{{Lane: lane.ID{Topic: wire.TopicID(topic.GetId()), Number: number}}},
 			}
 		}
 	}
