@@ -147,7 +147,7 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 			}
 		}
 	}
-	if err := current.MakeRoom(next); err != nil {
+	if err := identity.MakeRoom(current, next); err != nil {
 		return nil, err
 	}
 	if rules := current.Rules(); !proto.Equal(rules.Read(next), next) {

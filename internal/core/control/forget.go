@@ -11,7 +11,7 @@ import (
 // checkForgetting holds what only the history shows of topics that leave the configuration. Certificates, keys,
 // archives and Kafka's ids go by a topic's name, so none is used twice. And a topic that is forgotten
 // has no lanes at the end of the block, so it must have been deleted before that began.
-func (s *State) checkForgetting(next *identity.Cluster) error {
+func checkForgetting(s *State, next *identity.Cluster) error {
 	if s.cluster.Rules() < identity.SeventhRules {
 		return nil
 	}

@@ -144,7 +144,7 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 	}
 	next, err := s.cluster.Succeed(s.proposed(op))
 	if err == nil {
-		err = cmp.Or(checkSixth(s.cluster, next), s.checkForgetting(next))
+		err = cmp.Or(checkSixth(s.cluster, next), checkForgetting(s, next))
 	}
 	if err != nil {
 		return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)

@@ -50,7 +50,7 @@ func mayForget(rules Rules, t *wire.Topic) bool {
 func IsInArchives(t *wire.Topic) bool { return len(t.GetArchives()) > 0 || t.GetArchiveAge() > 0 }
 
 // MakeRoom has a next configuration forget the oldest deleted topics, as far as it must to keep within the limits.
-func (c *Cluster) MakeRoom(next *wire.Cluster) error {
+func MakeRoom(c *Cluster, next *wire.Cluster) error {
 	count, lanes, last := len(next.Topics), 0, LastTopic(next)
 	for _, t := range next.Topics {
 		lanes += int(t.Lanes)
@@ -76,7 +76,7 @@ func (c *Cluster) MakeRoom(next *wire.Cluster) error {
 	return nil
 }
 
-func (c *Cluster) checkTopicID(index int) error {
+func checkTopicID(c *Cluster, index int) error {
 	before, id := LastTopic(&wire.Cluster{Topics: c.Config.Topics[:index]}), c.Config.Topics[index].Id
 	if c.Rules() < SeventhRules && id != before+1 {
 		return fmt.Errorf("its id must be %d, its place in the list, not %d", before+1, id)
