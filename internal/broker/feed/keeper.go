@@ -137,7 +137,8 @@ func (k Keeper) finish(r *refill) {
 		return
 	}
 	for i := range r.runs {
-		if run := &r.runs[i]; len(run.Entries) > 0 && f.spool.Put(run) {
+		if run := &r.runs[i]; len(run.Entries) > 0 {
+			f.spool.Put(run)
 			f.late.swept.add(run)
 		} else {
 			failed++

@@ -415,7 +415,7 @@ type SweepAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holdings      *SpoolHoldings         `protobuf:"bytes,1,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	Step          uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`     // counted from 1 on each connection
-	Failed        bool                   `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"` // most of its events could not be read, or found no room
+	Failed        bool                   `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"` // most of its events could not be read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

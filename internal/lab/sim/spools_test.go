@@ -37,6 +37,25 @@ func TestABacklogOfTenTimesTheSpoolsMemoryDrains(t *testing.T) {
 	}
 }
 
+// The second group never runs, so nothing leaves the spools. They are full long before the backlog has gone through them.
+func TestABacklogThatIsLargerThanTheSpoolsDrains(t *testing.T) {
+	t.Parallel()
+	script := func(l *load, rate int) []figure {
+		const backlogOf, watched = 12 * time.Second, 12 * time.Second
+		g := l.groups[0]
+		l.phase(rate, backlogOf)
+		began := l.Elapsed()
+		l.addWorkers(g, 12)
+		for l.Elapsed() < began+watched && l.behind() > rate/2 && !l.failed() {
+			l.phase(rate, time.Second/2)
+		}
+		return []figure{atLeast("handled/arrivals", float64(len(g.handled))/(l.Elapsed()-began).Seconds()/float64(rate), 2)}
+	}
+	s := smallSpools()
+	s.spoolBytes, s.lanes = 256<<10, 4
+	overload{script: script, rate: slowReadsRate, site: s}.require(t)
+}
+
 // Another program takes all the room, and all that the servers free.
 func TestSpoolsGiveWayOnFullDisksAndTheirGroupStillGetsEverything(t *testing.T) {
 	t.Parallel()

@@ -78,6 +78,24 @@ func (s *Spool) loseAll(chunks []*chunk) {
 	}
 }
 
+// loseIdlestFile makes room for what owners need next. A group that has stopped, or a few lanes, would otherwise keep every file.
+func (s *Spool) loseIdlestFile() bool {
+	var idlest *file
+	var of *topic
+	for _, t := range s.topics {
+		for _, f := range t.files {
+			if !f.writing && (idlest == nil || f.used.Before(idlest.used)) {
+				idlest, of = f, t
+			}
+		}
+	}
+	if idlest != nil {
+		s.loseAll(idlest.chunks)
+		s.closeEmpty(of)
+	}
+	return idlest != nil
+}
+
 // loseFiles follows any damage. The sweep would otherwise hear of one chunk in each lane at a time.
 func (s *Spool) loseFiles() {
 	for _, t := range s.topics {
@@ -104,7 +122,8 @@ func (s *Spool) closeEmpty(t *topic) {
 	})
 }
 
-// spill moves the oldest chunks of the largest topic out of memory, for as long as that is short and the disk has room.
+// spill moves the oldest chunks of the largest topic out of memory, for as long as that is short.
+// With no room on the disk, it drops them only for the sake of awaited ones.
 func (s *Spool) spill() {
 	for !s.writing && s.memory > s.mark(spillAt) {
 		t := slices.MaxFunc(s.topics, func(a, b *topic) int { return cmp.Compare(a.memory(), b.memory()) })
@@ -123,10 +142,16 @@ func (s *Spool) spill() {
 			if c.data == nil {
 				continue
 			}
-			if s.diskBytes+disk.RoundUp(size+int64(c.size)) > s.diskLimit {
+			fits := func() bool { return s.diskBytes+disk.RoundUp(size+int64(c.size)) <= s.diskLimit }
+			for in == &t.awaited && !fits() && s.loseIdlestFile() {
+			}
+			if fits() {
+				c.sealed, batch, size = true, append(batch, c), size+int64(c.size)
+			} else if len(batch) == 0 && t.awaited.memory > 0 {
+				s.lose(c)
+			} else {
 				break
 			}
-			c.sealed, batch, size = true, append(batch, c), size+int64(c.size)
 		}
 		if len(batch) > 0 {
 			s.write(t, batch, disk.RoundUp(size))

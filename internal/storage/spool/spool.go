@@ -224,15 +224,13 @@ func (s *Spool) Offer(run *lane.Run) {
 	}
 }
 
-// Put copies the needed events of a run, and reports whether there was room. Whoever puts many must wait for Settled.
-func (s *Spool) Put(run *lane.Run) bool { return s.put(run, true) }
+// Put copies the needed events of a run that an owner awaits, and gives up others if there is no room. Whoever puts many must wait for Settled.
+func (s *Spool) Put(run *lane.Run) { s.put(run, true) }
 
-func (s *Spool) put(run *lane.Run, awaited bool) bool {
+func (s *Spool) put(run *lane.Run, awaited bool) {
 	sh, rest := s.shelfOf(run.Lane), run.Range()
 	if sh == nil || rest.To <= sh.needed {
-		return true
-	} else if s.Room() == 0 {
-		return false
+		return
 	}
 	in := &sh.offered
 	if awaited {
@@ -244,7 +242,6 @@ func (s *Spool) put(run *lane.Run, awaited bool) bool {
 		rest.From = hole.To
 	}
 	s.spill()
-	return true
 }
 
 // Settled calls done, perhaps at once, when the disk is not too far behind, and no read waits for it.

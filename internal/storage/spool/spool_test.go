@@ -220,12 +220,27 @@ func TestOffersLeaveRoomForTheEventsThatAnOwnerNeedsNext(t *testing.T) {
 		r.RunFor(time.Millisecond)
 	}
 	for offset := range uint64(150) {
-		if r.RunFor(time.Millisecond); !r.Put(r.run(id, offset, offset+1, size)) {
-			t.Fatalf("no room was left for offset %d", offset)
-		}
+		r.RunFor(time.Millisecond)
+		r.Put(r.run(id, offset, offset+1, size))
 	}
 	if events := r.drain(1, 1<<20); events < 700 || events > 850 || r.HasSpare() {
 		t.Errorf("%d events are kept", events)
+	}
+}
+
+func TestAFullSpoolGivesUpWhatIsIdlestForEventsThatAnOwnerAwaits(t *testing.T) {
+	for _, room := range []int64{16 * memory, 0} {
+		r, id, size := newRig(t, 1), lane.ID{Topic: 2}, func() int { return 1000 }
+		r.room = room
+		r.Fit()
+		r.backlog(1, 12*memory)
+		for offset := uint64(0); offset < 60; offset += 4 {
+			r.Put(r.run(id, offset, offset+4, size))
+			r.RunFor(time.Millisecond)
+		}
+		if inMemory, onDisk := r.Bytes(); !slices.Equal(r.Held(id), lane.Ranges{{To: 60}}) || inMemory > memory || onDisk > room/2 {
+			t.Errorf("with a room of %d, it has %v, in %d bytes of memory and %d of the disk", room, r.Held(id), inMemory, onDisk)
+		}
 	}
 }
 

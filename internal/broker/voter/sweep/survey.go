@@ -15,7 +15,8 @@ import (
 )
 
 // The sweep goes ahead of the groups by one part in leadParts of the spools, and as much again for the passage in hand.
-const leadParts = 8
+// Spools that are full may be small, and the lead is all that it brings between two surveys, so it is then longer.
+const leadParts, fullLeadParts = 8, 3
 
 // rank is how soon some events are wanted.
 type rank int
@@ -157,9 +158,13 @@ type hole struct {
 
 // holes returns those of one rank, in order and apart.
 func (v *survey) holes(r rank, eventBytes map[wire.TopicID]float64) (holes []hole) {
+	spare, lead := spool.Spare(v.room, v.capacity), v.lead()
 	for _, w := range v.wants[r] {
-		if h := v.holeFrom(w.lane, w.from); !h.Empty() && v.room > 0 {
-			holes = append(holes, hole{w.lane, h, float64(h.From-w.from) * eventBytes[w.lane.Topic]})
+		if h := v.holeFrom(w.lane, w.from); !h.Empty() {
+			// Where room is short, what a lane gets beyond its lead pushes out what others need.
+			if ahead := float64(h.From-w.from) * eventBytes[w.lane.Topic]; spare || ahead <= lead {
+				holes = append(holes, hole{w.lane, h, ahead})
+			}
 		}
 	}
 	slices.SortFunc(holes, func(a, b hole) int {
@@ -175,7 +180,11 @@ func (v *survey) holes(r rank, eventBytes map[wire.TopicID]float64) (holes []hol
 
 // lead returns how many bytes the sweep may go ahead of each want, on average.
 func (v *survey) lead() float64 {
-	return float64(v.capacity) / leadParts / float64(len(v.wants[urgent])+len(v.wants[yielding]))
+	parts := int64(leadParts)
+	if !spool.Spare(v.room, v.capacity) {
+		parts = fullLeadParts
+	}
+	return float64(v.capacity/parts) / float64(len(v.wants[urgent])+len(v.wants[yielding]))
 }
 
 // taken returns about the bytes that yielding owners have been sent since an earlier survey, on the lanes that have holes.

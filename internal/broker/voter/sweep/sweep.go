@@ -208,7 +208,7 @@ func (s *Sweep) plan(r rank) {
 	}
 	s.onDisk(func() { p, unreadable = open(s.cfg.History, holes, lead, turn) }, func() {
 		if s.pass(unreadable); p != nil {
-			p.rank, p.budget, s.passage = r, min(v.capacity/leadParts, v.room), p
+			p.rank, p.budget, s.passage = r, v.capacity/leadParts, p
 		} else {
 			s.plan(r + 1)
 		}
