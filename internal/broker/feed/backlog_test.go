@@ -67,3 +67,25 @@ func TestTheLastLanesOfAGroupThatWasLateEarnWhatTheOthersNoLongerTakeButNotForEv
 		t.Errorf("a lane earned %v times its load with all late, %v as the last, and then %v", whole, last, stuck)
 	}
 }
+
+func TestALateGroupKeepsItsRateWhenAppendsAreHeldBack(t *testing.T) {
+	r := newRig(t, Config{CacheBytes: 1, Delayed: func() bool { return true }})
+	r.fullReads = true
+	const size, perSecond = 100_000, 200
+	p := r.worker()
+	flow := func(d time.Duration, size int) (sent int) {
+		before := p.bytes
+		for range d * perSecond / time.Second {
+			r.append(size, 0)
+			r.RunFor(time.Second / perSecond)
+		}
+		return p.bytes - before
+	}
+	flow(8*time.Second, size)
+	p.subscribe(plenty, 0)
+	flow(time.Second, size)
+	flow(time.Second, 1)
+	if sent := flow(time.Second, 1); sent < size*perSecond*3/4 {
+		t.Errorf("it was sent %d bytes in a second, where %d had been appended in each", sent, size*perSecond)
+	}
+}

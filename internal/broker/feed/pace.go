@@ -12,6 +12,8 @@ import (
 const (
 	// maxOthers is how many consumers that own no lane can slow the pace for everyone.
 	maxOthers = 32
+	// carriedKept halves pace.carried in about 17 s.
+	carriedKept = 0.99
 	// gapWindow is the span of block time over which blocks are counted.
 	gapWindow = 250 * time.Millisecond
 )
@@ -26,6 +28,8 @@ type pace struct {
 
 	appended, sent traffic
 	live, catchUp  traffic // what allowances covered of sent: new events, and old ones
+	// carried is the most of what was appended that owners were sent in a second, lately or since a group fell behind.
+	carried float64
 }
 
 // traffic is a moving average of bytes a second.
@@ -156,7 +160,11 @@ func (f *Feed) reviewLeeway() {
 	for _, a := range f.accounts.Values() {
 		paid.bytes += uint64(a.spent)
 	}
-	earned := f.pace.catchUp.latest()
+	p, earned := &f.pace, f.pace.catchUp.latest()
+	if len(f.catchingUp) == 0 {
+		p.carried *= carriedKept
+	}
+	p.carried = max(p.carried, min(p.appended.rate.Mean, p.live.rate.Mean+p.catchUp.rate.Mean))
 	adjustLeeway(&f.leeway, paid.latest(), earned, f.pace.live.rate.Mean)
 	if f.delayed { // their delay may then be at its bound, and show nothing more
 		f.leeway.GiveWay(paid.latest() + earned)
