@@ -18,7 +18,7 @@ Each figure at the full load is one run of `3f64eb58` on crowded machines, so no
 | Two members' hostile workers delay no event by over three stall ages | Met in the model: 2.8, with no backlog. After an outage or beside a wide flood, they keep lanes late for minutes |
 | Ten times the spool's memory drains at three times the load | Met in simulation: 5, and 3.8 after every server is killed |
 | A late event costs at most 1.5 times a fresh one | Met once, at a low rate: 1.2, and 1.3 if it is swept |
-| At twice capacity, delivery stays above 90% of its peak | Met in simulation |
+| At twice capacity, delivery stays above 90% of its peak | Met in simulation, and on one machine. Missed at full size beside liars, once disks filled |
 | No worse than `00f8e015` in `BenchmarkLateGroup` and `TestOverloadPasses` | Better on narrow links. Missed on wide ones, with 59 to 122 ms against 54, and in `PowerLoss`, with 10.4 to 12.8 s against 10.5 |
 | **Age, crowds, groups over several topics, and Kafka's transactions** | Not begun |
 

@@ -124,6 +124,6 @@ A spool is only a cache of events that were checked against the voter's running 
 | A deleted topic | Each topic has its own files, which go when no group reads it |
 | Events that are trimmed or voted lost | The feed checks for those before it looks anywhere |
 | A full disk | The files count as free, and take at most half of the room that is in no reserve, and 32 times the memory |
-| A stopped or hostile group | New events leave a quarter of a spool, and the sweep goes ahead by an eighth. A group that is behind another gets only what its owners take. Passes that lie over a minute apart take turns |
+| A stopped or hostile group | New events leave a quarter of a spool, and the sweep goes ahead by an eighth. Its events push out what is idlest. A group that is behind another gets only what its owners take. Passes that lie over a minute apart take turns |
 
 Memory has no checksum, as the cache has none. Siblings hold the broker's key already, so reading from them adds no trust. Members' own groups pin no spool: their workers need f+1 members, so one member's spool would not help them.

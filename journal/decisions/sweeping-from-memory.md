@@ -97,9 +97,29 @@ These are single runs on four crowded cores, with four members of two stores, sp
 
 Two thirds of the events were late. So a late event costs 1.2 times a fresh one, and 1.3 times if it is swept. For stores alone those are 1.3 and 1.5.
 
+At twice capacity, four members with no stores on the same cores delivered 68,000 to 78,000 events/s while offered 72,000 to 87,000, and 84,000 and 88,000 while offered 180,000, in two runs. The group stayed under 120,000 events behind, and lost no lane. So delivery held its peak, though the machine's other work moved single seconds by a quarter.
+
+## At full size, and full spools
+
+A build with the changes above, but for the two fixes for silent links, then ran once on 268 machines, of which other tenants took about 130 cores.
+
+`late.toml` drained at only 710,000/s, and was usual after 19 s. Acknowledgements' p99 rose from 130 ms to 3 s as the drain began, so the gain rightly stayed at 2. Those machines could not carry more.
+
+`worst.toml` collapsed. Beside two liars and two members with a starved store, three members carried all, and the group fell behind. The machines have 8 GiB of disk, so spools began to shrink at 45 s. From 60 s delivery fell to 100,000 to 200,000/s, while feeds' loops were a fifth busy and each store read 5 to 10 MB/s of single events. I found three causes in the code, which fit those records.
+
+| Cause | Change |
+|---|---|
+| A spool that shrinks is always full, and a full one refused the sweep. So did one that a stopped group had filled | Swept events push out the file that has been idle longest, or other chunks in memory. While room is short, a lane gets only its lead |
+| The lead is all that the sweep brings between two surveys, and an eighth of small spools is less than the load | It is a third while they are full |
+| Owners earn by what is appended, so when full disks held appends back, the drain slowed with them | While a group is late as a whole, the least leeway is what the server had been carrying of the load |
+
+A simulated backlog that is larger than the spools drained at 1.08 times the load before, 1.38 with the first change, and 2.84 with the first two. `TestABacklogThatIsLargerThanTheSpoolsDrainsThroughADeploy` adds rogues and a deploy, and shows the collapse. Before, it fell from 2.6 times the load to 0.4 once the spools were full, and was 10 s behind after 24 s. Now it stays above 2.1, and is level after 13 s. In `TestALateGroupKeepsItsRateWhenAppendsAreHeldBack`, the third takes an owner from 6.6 MB/s to over 15 of its former 20. None has run at full size.
+
 ## What remains
 
-- The sweep has not run at full size since these changes. Its steps there took 80 to 290 ms, and I could not find out from one machine whether links or crowded processors cause that.
+- No run at full size has shown how fast the sweep can go. Its steps there took 80 to 290 ms, and one machine cannot tell whether links or crowded processors cause that.
+- Appends are not held back while spools still have room, so small disks fill. Lanes that then stand far apart need a sweep each, and those are slow.
+- A server that has just started has carried nothing, so its drain still slows with appends.
 - Every member sweeps all of a late group's lanes, though only f+1 serve each.
 - Single events still come from a crowded store at about 6 MB/s.
 - With under about 16 KiB of memory a lane, chunks are spilled small, and a backlog drains slowly.

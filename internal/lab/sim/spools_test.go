@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -37,22 +38,29 @@ func TestABacklogOfTenTimesTheSpoolsMemoryDrains(t *testing.T) {
 	}
 }
 
-// The second group never runs, so nothing leaves the spools. They are full long before the backlog has gone through them.
-func TestABacklogThatIsLargerThanTheSpoolsDrains(t *testing.T) {
+// The second group never runs, so nothing leaves the spools, and they are full long before the backlog has gone
+// through them. Rogues and a deploy spread the lanes out meanwhile.
+func TestABacklogThatIsLargerThanTheSpoolsDrainsThroughADeploy(t *testing.T) {
 	t.Parallel()
 	script := func(l *load, rate int) []figure {
-		const backlogOf, watched = 12 * time.Second, 12 * time.Second
-		g := l.groups[0]
-		l.phase(rate, backlogOf)
-		began := l.Elapsed()
-		l.addWorkers(g, 12)
-		for l.Elapsed() < began+watched && l.behind() > rate/2 && !l.failed() {
-			l.phase(rate, time.Second/2)
+		const rogues, workers, watched = 2, 10, 20
+		g, slowest := l.groups[0], math.Inf(1)
+		l.phase(rate, 22*time.Second)
+		for range rogues {
+			l.addWorker(g, 3, time.Second)
 		}
-		return []figure{atLeast("handled/arrivals", float64(len(g.handled))/(l.Elapsed()-began).Seconds()/float64(rate), 2)}
+		l.addWorkers(g, workers)
+		for second := 0; second < watched && l.behind() > rate/2 && !l.failed(); second++ {
+			if replaced := second - 3; replaced >= 0 && replaced < workers {
+				leave(g.workers[rogues+replaced], 0)
+				l.addWorkers(g, 1)
+			}
+			slowest = min(slowest, l.phase(rate, time.Second).events/float64(rate))
+		}
+		return []figure{atLeast("slowest-second/arrivals", slowest, 1), atMost("s-behind", float64(l.behind())/float64(rate), 0.5)}
 	}
 	s := smallSpools()
-	s.spoolBytes, s.lanes = 256<<10, 4
+	s.spoolBytes, s.lanes = 512<<10, 24
 	overload{script: script, rate: slowReadsRate, site: s}.require(t)
 }
 

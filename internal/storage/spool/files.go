@@ -78,6 +78,16 @@ func (s *Spool) loseAll(chunks []*chunk) {
 	}
 }
 
+// hasRoomFor reports whether the files can take so many bytes more, which they make room for if an owner awaits them.
+func (s *Spool) hasRoomFor(bytes int64, awaited bool) bool {
+	for s.diskBytes+bytes > s.diskLimit {
+		if !awaited || !s.loseIdlestFile() {
+			return false
+		}
+	}
+	return true
+}
+
 // loseIdlestFile makes room for what owners need next. A group that has stopped, or a few lanes, would otherwise keep every file.
 func (s *Spool) loseIdlestFile() bool {
 	var idlest *file
@@ -142,16 +152,14 @@ func (s *Spool) spill() {
 			if c.data == nil {
 				continue
 			}
-			fits := func() bool { return s.diskBytes+disk.RoundUp(size+int64(c.size)) <= s.diskLimit }
-			for in == &t.awaited && !fits() && s.loseIdlestFile() {
-			}
-			if fits() {
+			if s.hasRoomFor(disk.RoundUp(size+int64(c.size)), in == &t.awaited) {
 				c.sealed, batch, size = true, append(batch, c), size+int64(c.size)
-			} else if len(batch) == 0 && t.awaited.memory > 0 {
-				s.lose(c)
-			} else {
+				continue
+			}
+			if len(batch) > 0 || t.awaited.memory == 0 {
 				break
 			}
+			s.lose(c)
 		}
 		if len(batch) > 0 {
 			s.write(t, batch, disk.RoundUp(size))
