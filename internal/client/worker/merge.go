@@ -99,10 +99,13 @@ func (r *Runner) advance(u *run) int {
 	if first == nil {
 		return 0
 	}
-	if u.turnTo(first); len(u.events) == 0 {
+	u.turnTo(first)
+	last := u.lastInOrder()
+	// Events that were given up are asked for only once their turn is sure, since they keep a loan until they are taken.
+	if len(u.events) == 0 && u.height <= last {
 		r.refill(u)
 	}
-	n := u.inOrder()
+	n := u.countTo(last)
 	if n == 0 {
 		r.stepAside(u)
 	} else if u.heldUp { // that wait says nothing of the handler
@@ -116,8 +119,9 @@ func (r *Runner) advance(u *run) int {
 	return n
 }
 
-// inOrder counts the current queue's events that nothing comes before. If there are none, the run is woken when that may have changed.
-func (u *run) inOrder() int {
+// lastInOrder returns the height up to which nothing comes before the current queue's events. If that is
+// below its next, the run is woken when that may have changed.
+func (u *run) lastInOrder() uint64 {
 	l, last := u.lane, uint64(math.MaxUint64)
 	for _, other := range u.queues {
 		if other == u.queue {
@@ -132,10 +136,15 @@ func (u *run) inOrder() int {
 			l.session.fetcher.Order.Await(other.lane.strand, u.height-tie, l.strand)
 		}
 	}
+	return last
+}
+
+// countTo counts the current queue's events up to a height.
+func (u *run) countTo(last uint64) int {
 	for n := range u.events {
 		if e := &u.events[n]; e.Origin.Height == 0 && !e.Lost() {
 			if n == 0 {
-				l.SetTrouble(undated)
+				u.lane.SetTrouble(undated)
 			}
 			return n
 		} else if e.Origin.Height > last {
