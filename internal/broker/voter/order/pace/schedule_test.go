@@ -6,7 +6,6 @@ import (
 )
 
 func TestSchedule(t *testing.T) {
-	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		Conditions
 		want Schedule
@@ -24,6 +23,8 @@ func TestSchedule(t *testing.T) {
 		"and five stores":      {Conditions{0, 2 * ms, ms, 2 * ms, 5, 100, 0}, Schedule{2 * ms, 5 * ms / 2, 5 * ms, 8 * ms}},
 		"thousands of workers": {Conditions{0, 2 * ms, ms, 2 * ms, 0, 3000, 0}, Schedule{29 * ms, 5 * ms, 32 * ms, 0}},
 		"and six stores":       {Conditions{0, 2 * ms, ms, 2 * ms, 6, 3000, 0}, Schedule{66 * ms / 10, 5 * ms / 2, 96 * ms / 10, 9600 * time.Microsecond}},
+		"off the beat":         {Conditions{0, 2 * ms, ms, 8 * ms, 6, 300, 20 * ms}, Schedule{7 * ms, 5 * ms / 2, 10 * ms, 10 * ms}},
+		"and slow heights":     {Conditions{0, 2 * ms, ms, 40 * ms, 6, 300, 20 * ms}, Schedule{17 * ms, 5 * ms / 2, 20 * ms, 20 * ms}},
 		"strict followers":     {Conditions{ms, ms, ms, 4 * ms, 0, 0, 0}, Schedule{12 * ms, 5 * ms, 14 * ms, 0}},
 	} {
 		if got := c.schedule(); got != c.want {
