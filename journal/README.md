@@ -25,7 +25,8 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [three-hundred-machines](decisions/three-hundred-machines.md) | The full load needs the bytes off the voter's link |
 | [stores](decisions/stores.md) | A voter accounts for bundles that its stores keep |
 | [feeding-from-a-home](decisions/feeding-from-a-home.md) | One store of each member feeds a consumer |
-| [beats](decisions/beats.md) | Steady producers keep to their relay's beat |
+| [beats](decisions/beats.md) | Steady producers keep to their relay's beat (replaced) |
+| [one-beat](decisions/one-beat.md) | Batches, bundles and blocks keep to one beat |
 | [block-costs](decisions/block-costs.md) | Reports go to the leader alone, and the pace follows the workers |
 | [wake-ups](decisions/wake-ups.md) | A reader drives an idle loop itself |
 | [commit-costs](decisions/commit-costs.md) | A commit stays a request, and workers send theirs at common instants |

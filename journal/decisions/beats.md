@@ -1,5 +1,7 @@
 # Steady producers keep to their relay's beat
 
+[One beat for the whole cluster](one-beat.md) has replaced this.
+
 Latencies are p50 / p99 in ms. Real runs are from a 32-core virtual machine, in turn with the commit before. Its host was busy, so each has the cores that were stolen.
 
 ## The problem

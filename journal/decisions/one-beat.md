@@ -42,7 +42,7 @@ Across sites nobody reports on the beat, and blocks keep their schedule. So they
 | 2,000 producers, 100,000/s | 244 at 325 / 1,034 | 250 at 259 / 696 |
 | `faults/leader.toml`: the worst second's p99, and the longest gap in acknowledgements | 235, 143 | 227, **197** |
 | `faults/store-frozen.toml`, after its first second | 431, and 120 at worst | 338, and 83 at worst |
-FOURSITES
+| `four-sites.toml`, with 1.3 and 5.6 stolen. The mean wait for a batch was 6.3 and 6.1 ms, with as many blocks | 490 at 99 / 138 | 506 at **109 / 160** |
 
 So the beat alone does not halve the cost. **A step from no load costs more than it did:** the first second's p99 is 110 to 270 ms, against 100 to 160, since the beat starts at its shortest and its averages span 0.4 s.
 
@@ -85,4 +85,4 @@ The beat's timing failed a test of six relays after an outage, which the commit 
 
 `TestTheBeatShortensOnceEventsCostMoreThanTheirBatches` became `TestTheLengthFollowsItsAudienceAndShortensWithTheLoad`, and `TestNoTwoMembersCanLengthenTheOthersBeat` moved beside it. The producer's tests of the beat now load five members, since one cannot lengthen it.
 
-Two tests assumed the old timing. A result now comes before the next batch unless syncs take 4 ms, so the tests of shared proofs use that, and allow the first and last results to go alone. Participants' p99 fell from 38 to 36 ms while voters' fell from 36 to 26, so they are now held to a quarter over the voters' old figure.
+A result now comes before the next batch unless syncs take 4 ms, so the tests of shared proofs use that, and allow the first and last results to go alone.
