@@ -26,7 +26,7 @@ Under the seventh rules, a proposal may *forget* a topic that was deleted in an 
 
 ## Tried
 
-Four brokers with stores, as real processes, took 640 creations and 640 deletions in 7 minutes, with sends and reads in every eighth topic. No file of a deleted topic was left. A broker then caught up from an empty disk, and a live topic had all its events.
+In the simulator, seeds with a late group forget its topic before they are judged. Four brokers with stores, as real processes, took 640 creations and 640 deletions in 7 minutes, with sends and reads in every eighth topic. No file of a deleted topic was left. A broker then caught up from an empty disk, and a live topic had all its events.
 
 ## What still grows
 

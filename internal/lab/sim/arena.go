@@ -54,7 +54,7 @@ func (r *run) newArena(lanes int) *arena {
 		a.members = append(a.members, r.steadyClient(fmt.Sprint("arena-", member), r.keys.Credential(r.plan.member(int(member)), identity.Clients)))
 	}
 	r.addAdmins() // who follow the configuration
-	a.topic = wire.TopicID(len(r.exported.Cluster().Config.Topics) + 1)
+	a.topic = wire.TopicID(identity.LastTopic(r.exported.Cluster().Config) + 1)
 	a.change(true, func(c *wire.Cluster) {
 		all := c.Groups[0].Members
 		c.Topics = append(c.Topics, &wire.Topic{Id: uint32(a.topic), Name: arenaName, Lanes: uint32(lanes), Writers: all, Readers: everyMember(c)})

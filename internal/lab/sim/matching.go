@@ -109,13 +109,13 @@ func (m *matching) govern() {
 	}
 	r.After(between(r.rand, 300*time.Millisecond, 3*time.Second), m.govern)
 	next := r.nextConfig()
-	switch lanes := next.Topics[m.topics[0]-1].Lanes; {
+	switch lanes := identity.TopicIn(next, m.topics[0]).Lanes; {
 	case m.rejectPoison():
 	case r.rand.IntN(3) == 0:
 		r.askForPause(&wire.Pause{Group: matchingName, Lanes: []uint32{r.rand.Uint32N(lanes)}, Resume: r.rand.IntN(2) == 0})
 	case lanes < mostMatchingLanes:
 		for _, topic := range m.topics {
-			if err := identity.Split(next, next.Topics[topic-1], 2*int(lanes)); err != nil {
+			if err := identity.Split(next, identity.TopicIn(next, topic), 2*int(lanes)); err != nil {
 				panic(err)
 			}
 		}
