@@ -26,9 +26,10 @@ type HomeWant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Worker        uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Topic         uint32                 `protobuf:"varint,2,opt,name=topic,proto3" json:"topic,omitempty"`
-	Lanes         []uint32               `protobuf:"varint,3,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`                          // strands
-	FarBehind     []uint32               `protobuf:"varint,4,rep,packed,name=far_behind,json=farBehind,proto3" json:"far_behind,omitempty"` // those of them that need no rows, in order
-	Debts         *Debts                 `protobuf:"bytes,8,opt,name=debts,proto3" json:"debts,omitempty"`                                  // from version 7 of the rules, with no worker: all that the home owes now
+	Lanes         []uint32               `protobuf:"varint,3,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`                             // strands
+	FarBehind     []uint32               `protobuf:"varint,4,rep,packed,name=far_behind,json=farBehind,proto3" json:"far_behind,omitempty"`    // those of them that need no rows, in order
+	Debts         *Debts                 `protobuf:"bytes,8,opt,name=debts,proto3" json:"debts,omitempty"`                                     // from version 7 of the rules, with no worker: all that the home owes now
+	CutPercent    *uint32                `protobuf:"varint,20,opt,name=cut_percent,json=cutPercent,proto3,oneof" json:"cut_percent,omitempty"` // with no worker: as in the VoterState that the home now follows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +97,13 @@ func (x *HomeWant) GetDebts() *Debts {
 		return x.Debts
 	}
 	return nil
+}
+
+func (x *HomeWant) GetCutPercent() uint32 {
+	if x != nil && x.CutPercent != nil {
+		return *x.CutPercent
+	}
+	return 0
 }
 
 // HomeBlock is one home's part of an executed block. The frame's body is a HomeChanges.
@@ -1073,14 +1081,17 @@ var File_home_proto protoreflect.FileDescriptor
 const file_home_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"home.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\"\x94\x01\n" +
+	"home.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\"\xca\x01\n" +
 	"\bHomeWant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x14\n" +
 	"\x05lanes\x18\x03 \x03(\rR\x05lanes\x12\x1d\n" +
 	"\n" +
 	"far_behind\x18\x04 \x03(\rR\tfarBehind\x12%\n" +
-	"\x05debts\x18\b \x01(\v2\x0f.tallylog.DebtsR\x05debts\"\xdd\x01\n" +
+	"\x05debts\x18\b \x01(\v2\x0f.tallylog.DebtsR\x05debts\x12$\n" +
+	"\vcut_percent\x18\x14 \x01(\rH\x00R\n" +
+	"cutPercent\x88\x01\x01B\x0e\n" +
+	"\f_cut_percent\"\xdd\x01\n" +
 	"\tHomeBlock\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12%\n" +
 	"\x04runs\x18\x02 \x03(\v2\x11.tallylog.HomeRunR\x04runs\x12'\n" +
@@ -1228,6 +1239,7 @@ func file_home_proto_init() {
 	}
 	file_cluster_proto_init()
 	file_group_proto_init()
+	file_home_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

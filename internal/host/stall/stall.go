@@ -29,12 +29,15 @@ const (
 	slowAt, mostLost  = 2 * longest, 3 * longest
 	// One part in forgiven of all time may be lost.
 	forgiven = 40
+	// Strain goes by the last strainProbes, each of which counts for at most longestLag. It is Slow at a mean of slowLag.
+	strainProbes, longestLag, slowLag = 30, 40 * time.Millisecond, 3 * time.Millisecond
 )
 
 // Meter adds up how late a loop's timers have been. It belongs to that loop.
 type Meter struct {
 	loop loop.Loop
 	lost time.Duration
+	lag  time.Duration
 }
 
 // Watch starts a meter, which runs for as long as the loop does.
@@ -47,7 +50,8 @@ func Watch(l loop.Loop) *Meter {
 func (m *Meter) probe() {
 	set, wait := m.loop.Now(), meanProbe/2+time.Duration(m.loop.Rand().Int64N(int64(meanProbe)))
 	m.loop.After(wait, func() {
-		if late := m.loop.Now().Sub(set) - wait; late >= shortest {
+		late := m.loop.Now().Sub(set) - wait
+		if m.lag += (min(max(late, 0), longestLag) - m.lag) / strainProbes; late >= shortest {
 			m.lost += min(late, longest)
 		}
 		m.lost = min(max(m.lost-wait/forgiven, 0), mostLost)
@@ -57,3 +61,7 @@ func (m *Meter) probe() {
 
 // Slowness falls to Well within ten seconds of the last stall.
 func (m *Meter) Slowness() Slowness { return Slowness(time.Duration(Slow) * m.lost / slowAt) }
+
+// Strain is for a server whose load can be cut by degrees. It also counts short waits for a processor, goes
+// on rising with them, and follows a change of load within a second or two.
+func (m *Meter) Strain() Slowness { return Slowness(time.Duration(Slow) * m.lag / slowLag) }

@@ -3,8 +3,10 @@ package homes
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/broker/link/homelink"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -30,14 +32,37 @@ func (v *Homes) route() {
 	}
 	// While homes are away, the others do not take on their parts, which might be more than they can gather.
 	parts := max(len(v.homes), len(v.latest.Cluster.Stores(v.cfg.Self)))
+	moved := map[lane.ID]*served{}
 	for _, id := range v.kept {
 		if part := int(id.Number) % parts; part < len(v.homes) && v.ownedIn.Get(id) != v.routes {
-			v.homes[part].kept = append(v.homes[part].kept, id)
+			h := v.keeper(id, part)
+			if h.kept = append(h.kept, id); h != v.homes[part] {
+				moved[id] = h
+			}
 		}
 	}
+	v.movedTo = moved
 	for _, h := range v.homes {
 		h.lanes, h.gathered = merge(h.lanes[:0], h.owned, h.kept), merge(h.gathered[:0], h.near, h.kept)
 	}
+}
+
+// keeper returns the home that should keep a lane. One that has moved does not go back while it is
+// kept, since each move leaves its events in one more spool.
+func (v *Homes) keeper(id lane.ID, part int) *served {
+	takes := func(i int) bool { return i >= 0 && homelink.Takes(v.homes[i].cut, uint64(i), uint64(id.Number)) }
+	if h := v.movedTo[id]; h != nil && takes(slices.Index(v.homes, h)) {
+		return h
+	}
+	if takes(part) {
+		return v.homes[part]
+	}
+	for _, i := range rand.New(rand.NewPCG(uint64(id.Topic), uint64(id.Number))).Perm(len(v.homes)) {
+		if takes(i) {
+			return v.homes[i]
+		}
+	}
+	return v.homes[part]
 }
 
 // merge adds the lanes of two lists that are in order, in order.

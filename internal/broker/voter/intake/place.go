@@ -29,6 +29,8 @@ const (
 	storesPerSpare = 8
 )
 
+const unfit = "its store is slow, full or gone"
+
 // placement is the store that a stream should use.
 type placement struct {
 	at     payloads.ID              // Own until it has one
@@ -70,12 +72,12 @@ func (rs *relays) weigh(but *stream) {
 	})
 }
 
-func lightest(stores []*store) *store {
-	return slices.MinFunc(stores, func(a, b *store) int { return cmp.Compare(a.load, b.load) })
+// lightest returns the store that would be least full with a stream.
+func lightest(stores []*store, s *stream) *store {
+	return slices.MinFunc(stores, func(a, b *store) int { return cmp.Compare(a.level(s.load()), b.level(s.load())) })
 }
 
 // overloaded reports whether a store has more than its part of the weighed load, if the member's spare stores took none.
-// An idle store makes any busy one look slow. Without this bound, streams would herd from those onto ever fewer.
 func (rs *relays) overloaded(st *store) bool {
 	var total float64
 	for _, other := range rs.stores.connected {
@@ -86,17 +88,17 @@ func (rs *relays) overloaded(st *store) bool {
 }
 
 // taker returns the one of some stores that should get a stream. One that is resting does only if the others have enough.
-func (rs *relays) taker(some []*store) *store {
-	if to := lightest(rs.stores.rested(some)); !rs.overloaded(to) {
+func (rs *relays) taker(some []*store, s *stream) *store {
+	if to := lightest(rs.stores.rested(some), s); !rs.overloaded(to) {
 		return to
 	}
-	return lightest(some)
+	return lightest(some, s)
 }
 
 // place gives a stream a new store if its own is unfit, or if its relay does not go there. That may be
 // for want of a link, so it is offered another. It stays where it is unless another has clearly less load.
 func (rs *relays) place(r *relayConn, s *stream) {
-	p, now, fit := &s.placed, rs.cfg.Loop.Now(), rs.stores.fit()
+	p, fit := &s.placed, rs.stores.fit()
 	if r.store.id == p.at {
 		p.away, p.stray = 0, false
 	}
@@ -104,20 +106,16 @@ func (rs *relays) place(r *relayConn, s *stream) {
 	if len(fit) == 0 || i >= 0 && p.away < strayAfter {
 		return
 	}
-	rs.weigh(s)
-	if r.store.id == p.at && rs.stores.shuns(r.store) {
-		if !r.store.silent && (!r.store.sheds(now) || rs.overloaded(lightest(fit))) {
-			return
-		}
-		if now.Sub(r.heard) < moveEvery { // an idle stream's leaving is no relief
-			r.store.shed = now
-		}
+	// A slow store that still answers may only have too much to do, and keeps its share.
+	if r.store.id == p.at && rs.stores.shuns(r.store) && !r.store.silent {
+		return
 	}
+	rs.weigh(s)
 	if p.stray = p.stray || i >= 0; i >= 0 && len(fit) > 1 {
 		fit = slices.Delete(fit, i, i+1)
 	}
-	to := rs.taker(fit)
-	if slices.Contains(rs.stores.rested(fit), r.store) && r.store.load-to.load < s.load()/2 {
+	to := rs.taker(fit, s)
+	if slices.Contains(rs.stores.rested(fit), r.store) && r.store.level(s.load()/2) < to.level(s.load()) {
 		to = r.store
 	}
 	switch {
@@ -126,7 +124,7 @@ func (rs *relays) place(r *relayConn, s *stream) {
 	case i >= 0:
 		rs.send(r, s, to, "its relay did not go to the last one")
 	default:
-		rs.send(r, s, to, "its store is slow, full or gone")
+		rs.send(r, s, to, unfit)
 	}
 }
 
@@ -149,7 +147,8 @@ func (rs *relays) tendPlaces() {
 	rs.evenOut(rs.cfg.Loop.Now())
 }
 
-// evenOut makes the one move that most lowers the greater load of two stores, if it has been worthwhile for long enough.
+// evenOut makes the one move that most lowers the greater level of two stores, if it has been worthwhile for long enough.
+// One from a slow store does not wait.
 func (rs *relays) evenOut(now time.Time) {
 	fit := rs.stores.in(wire.StoreCondition_SERVING)
 	if len(fit) == 0 {
@@ -157,24 +156,32 @@ func (rs *relays) evenOut(now time.Time) {
 	}
 	rs.weigh(nil)
 	var best *relayConn
-	to, most := rs.taker(fit), float64(idleLoad/2)
+	var bestTo *store
+	most := float64(idleLoad / 2)
 	rs.passed(func(r *relayConn, s *stream) {
-		excess := r.store.load - to.load
-		// A move that nearly swaps the two loads would be undone by noise.
-		worthwhile := r.store.id == s.placed.at && excess > evenEnough*r.store.load && s.load() < excess*3/4 &&
-			(!rs.stores.resting(to) || rs.overloaded(r.store))
-		if gain := min(s.load(), excess-s.load()); !worthwhile || s.placed.useful.IsZero() {
+		from, to := r.store, rs.taker(fit, s)
+		excess, added := from.level(0)-to.level(0), s.load()/to.share()
+		// A move that nearly swaps the two levels would be undone by noise.
+		worthwhile := from.id == s.placed.at && excess > evenEnough*from.level(0) && added < excess*3/4 &&
+			(!rs.stores.resting(to) || rs.overloaded(from))
+		if gain := min(s.load()/from.share(), excess-added); !worthwhile || s.placed.useful.IsZero() {
 			s.placed.useful = now
-		} else if gain > most && now.Sub(s.placed.useful) >= max(moveEvery, tripsPerMove*rs.cfg.LeastDelay()) {
-			best, most = r, gain
+		} else if gain > most && (from.cutAndSlow() || now.Sub(s.placed.useful) >= max(moveEvery, tripsPerMove*rs.cfg.LeastDelay())) {
+			best, bestTo, most = r, to, gain
 		}
 	})
+	switch {
+	case best == nil:
+	case best.store.cutAndSlow():
+		rs.send(best, rs.stream(best), bestTo, unfit)
 	// After an outage, the first store to come back has nearly all streams.
-	if best != nil && (now.Sub(rs.evened) >= moveEvery || best.store.load > 2*to.load) {
+	case now.Sub(rs.evened) >= moveEvery || best.store.level(0) > 2*bestTo.level(0):
 		rs.evened = now
-		rs.send(best, rs.stream(best), to, "that evens out the stores")
+		rs.send(best, rs.stream(best), bestTo, "that evens out the stores")
 	}
 }
+
+func (s *store) cutAndSlow() bool { return s.cut > 0 && s.state == wire.StoreCondition_SLOW }
 
 // destination returns the address of the store that a relay should move to, if any.
 func (rs *relays) destination(r *relayConn) string {

@@ -5,17 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/link/homelink"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
-// A store that has been slow or full, or has gone, is given no stream for a time that doubles with each
-// relapse. A bad disk looks as good as any while it has nothing to write.
+// A store that has been full, or has gone, is given no stream for a time that doubles with each
+// relapse. It may look as good as any while it has nothing to write.
 const minRest, maxRest = 2 * time.Second, time.Minute
-
-// shedEvery is how long a write takes to be overdue, and so to show whether a store's last loss of a stream was enough.
-const shedEvery = 300 * time.Millisecond
 
 type rest struct {
 	until time.Time
@@ -29,7 +27,7 @@ type store struct {
 	state     wire.StoreCondition_State
 	silent    bool                // as its condition says
 	stalled   bool                // likewise
-	shed      time.Time           // when a stream last left it for its slowness
+	cut       uint32              // likewise, in percent
 	refused   bool                // a bundle since it began to rest, and has kept none since
 	unlisted  time.Time           // since when; zero while it is listed
 	recalled  []*held             // unordered bundles that it has, while their reports are being taken back
@@ -88,10 +86,7 @@ func (st *stores) refresh() {
 	}
 	for _, c := range st.cfg.Stores.Conditions() {
 		if s := st.get(payloads.ID(c.Id)); s != nil && s.id != payloads.Own {
-			s.address, s.state, s.silent, s.stalled = c.Address, c.State, c.Silent, c.Stalled
-			if s.state == wire.StoreCondition_SLOW {
-				st.rest(s)
-			}
+			s.address, s.state, s.silent, s.stalled, s.cut = c.Address, c.State, c.Silent, c.Stalled, c.CutPercent
 			s.refused = s.refused && st.resting(s)
 		}
 	}
@@ -156,11 +151,11 @@ func (st *stores) shuns(s *store) bool {
 	return s != nil && s.state == wire.StoreCondition_SLOW && !slices.Contains(st.fit(), s)
 }
 
-// sheds reports whether one more stream should leave a shunned store that still answers. It may only have too
-// much to write, and all its streams would do the same to its siblings. So they go singly, until its writes are in time.
-func (s *store) sheds(now time.Time) bool {
-	return s.stalled && now.Sub(s.shed) >= shedEvery
-}
+// share is the part of a well store's load that it should have. It is never quite none.
+func (s *store) share() float64 { return max(1-float64(s.cut)/100, 1e-3) }
+
+// level is how full it would be with some more load.
+func (s *store) level(more float64) float64 { return (s.load + more) / s.share() }
 
 // rested returns those of some stores that should be given more, which is all if all are resting.
 func (st *stores) rested(some []*store) []*store {
@@ -177,6 +172,9 @@ func (st *stores) next(busy []*store) *store {
 		return st.connected[0]
 	}
 	best := st.rested(st.fit())
+	if due := slices.DeleteFunc(slices.Clone(best), func(s *store) bool { return !homelink.Takes(s.cut, uint64(s.id), uint64(st.turns)) }); len(due) > 0 {
+		best = due
+	}
 	if idle := slices.DeleteFunc(slices.Clone(best), func(s *store) bool { return slices.Contains(busy, s) }); len(idle) > 0 {
 		best = idle
 	}

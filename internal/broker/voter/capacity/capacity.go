@@ -1,0 +1,122 @@
+// Package capacity judges how much of a member's work each of its stores can carry. Streams, workers and kept lanes
+// all follow that one judgement. It has no loop or clock. See journal/decisions/crowded-stores.md.
+package capacity
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+// Step is how often stores are judged.
+const Step = 300 * time.Millisecond
+
+// Strain is how late a store is with its work. From 1 on, that holds up its member.
+type Strain float64
+
+const (
+	// A store is cut at worse times the strain of the middle one, and grows at no more than alike times that, or at ease.
+	// In between it keeps its share, so that one which has what it can carry is left alone.
+	worse, alike, ease Strain = 2.5, 1.5, 0.4
+	// A strain that falls to this part of itself in a step needs no further cut.
+	falling = 0.9
+	// One cut leaves between these parts of a share, and a share under leastShare is none.
+	deepestCut, lightestCut, leastShare = 0.5, 0.85, 1.0 / 16
+	// A slow store looks as good as any while it has no work. So its wait before it grows, and the
+	// time that growing takes, double with each relapse.
+	minRest, maxRest = 2 * time.Second, 32 * time.Second
+	// Moving a worker costs it a source, and parts its lanes from their spool. So homes follow only after so many strained steps.
+	lastingSteps = 4
+)
+
+// Store is the judgement of one store. The zero value has a full share.
+type Store struct {
+	// Strain must be set before each step.
+	Strain Strain
+
+	cut, lastingCut float64
+	before          Strain
+	strained        bool
+	steps           int           // in which it was strained and got no better, since it last grew
+	rest, calm      time.Duration // that it must be well for, and has been
+}
+
+// Share is the part of a well store's work that it should have.
+func (s *Store) Share() float64 { return 1 - s.cut }
+
+// LastingShare leaves out cuts for a strain that soon passed.
+func (s *Store) LastingShare() float64 { return 1 - s.lastingCut }
+
+// Strained reports whether it was far later than its siblings at the last step.
+func (s *Store) Strained() bool { return s.strained }
+
+// Judge takes one step for the stores of a member that are in service.
+func Judge(stores []*Store) {
+	if len(stores) == 0 {
+		return
+	}
+	strains := make([]Strain, len(stores))
+	// An idle store makes any busy one look slow. Without this bound, work would herd onto ever fewer.
+	spare := max(float64(len(stores))/3, 1)
+	for i, s := range stores {
+		strains[i], spare = s.Strain, spare-s.cut
+	}
+	slices.Sort(strains)
+	lower, upper := strains[(len(stores)-1)/2], strains[len(stores)/2]
+	most := 0.0
+	for _, s := range stores {
+		limit := max(1, worse*lower)
+		switch s.strained = s.Strain >= limit; {
+		case s.strained:
+			spare -= s.shrink(float64(s.Strain/limit), max(spare, 0))
+		case upper >= max(1, worse*s.Strain): // half of its siblings need it
+			s.grow(minRest)
+		case s.Strain <= max(ease, alike*lower):
+			s.recover()
+		}
+		s.before, most = s.Strain, max(most, s.Share())
+	}
+	for _, s := range stores {
+		if most > 0 {
+			s.cut = 1 - s.Share()/most // so some store always has a full share
+		} else {
+			s.cut = 0
+		}
+		if s.steps >= lastingSteps || s.cut < s.lastingCut {
+			s.lastingCut = s.cut
+		}
+	}
+}
+
+// shrink cuts deeper the further the strain is over its limit, and returns by how much.
+func (s *Store) shrink(over, spare float64) float64 {
+	if s.calm = 0; s.Strain < falling*s.before {
+		return 0
+	}
+	if s.steps++; s.steps == 1 {
+		s.rest = loop.Backoff(s.rest, minRest, maxRest)
+	}
+	left := s.Share() * max(lightestCut/math.Sqrt(over), deepestCut)
+	if left < leastShare {
+		left = 0
+	}
+	by := min(s.Share()-left, spare)
+	s.cut += by
+	return by
+}
+
+func (s *Store) recover() {
+	if s.calm += Step; s.calm > s.rest {
+		s.grow(s.rest)
+	}
+	if s.calm > 3*maxRest {
+		s.rest = 0
+	}
+}
+
+// grow gives back half a share in so much time.
+func (s *Store) grow(half time.Duration) {
+	s.steps, s.cut = 0, max(s.cut-float64(Step)/float64(2*max(half, minRest)), 0)
+}
