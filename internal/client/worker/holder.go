@@ -249,7 +249,7 @@ func (h *Holder) goOnAfter(cause wire.Cause) {
 	case h.leaving && cause == wire.Cause_CAUSE_LEAVE:
 		h.finishLeave()
 	case h.leaving:
-		h.finish(fmt.Errorf("the session ended before its lanes were handed over: %w", client.ErrFenced))
+		h.finish(fmt.Errorf("%w: the session ended before its lanes were handed over: %w", client.ErrUnknown, client.ErrFenced))
 	default:
 		why := "its session ended: " + strings.ToLower(strings.TrimPrefix(cause.String(), "CAUSE_"))
 		h.Client.Loop.Measures().Changed(h.Client.Loop.Now(), measure.Rejoined, why, "group", h.Group, "worker", h.Name)
