@@ -163,7 +163,6 @@ func TestAWorkerShedsOnlyTheLanesThatItsHandlerCannotKeepUpWith(t *testing.T) {
 
 // The worker's rest ends after four stall ages, and the lane may be shed only once in eight.
 func TestALaneThatReturnsToAWorkerThatIsTooSlowForItIsShedAgainInTime(t *testing.T) {
-	known.Bug(t)
 	c := start(t, 4, 20*time.Millisecond)
 	slow, _, _ := c.colleagues()
 	first := slow.anyLane()

@@ -16,6 +16,8 @@ The Kafka gateway did not have the mistake. It answers a commit only once the gr
 
 **Tests.** All are in `internal/client/worker/narrow_close_test.go`. `TestHolderOnANarrowLinkCommitsAsItLeavesAfterABrokerDies` is the case above, and `TestHolderOnANarrowLinkCommitsAfterABrokerDies` the same for a holder that stays. `TestHolderThatCouldNotCommitAsItLeftSaysSo` and `TestRunnerWhoseLaneIsTakenAsItLeavesSaysSo` check the error.
 
+**Later,** a change of timing made `TestHolderThatCouldNotCommitAsItLeftSaysSo` fail. On its link of 25 KB/s, brokers end the session for silence in two of six timings of the kill, and did so before that change too. The holder's error then matched only `ErrFenced`, though its last commits were missing just the same. It now matches `ErrUnknown` too.
+
 **An attempt that fell short.** At first a source got its usual credit back as soon as it had sent a lane's finished events. Its voucher then queued behind the later ones, and the holder that stays committed after 6.5 s of simulated time. It now takes 1.5 s.
 
 **Cost.** A source that sends events again catches up one round trip later, or a few more if the finished events are larger than the lane's latest. A lane that was lost before `Close` was called is reported as a loss, and does not make `Close` fail. Speed was not measured.

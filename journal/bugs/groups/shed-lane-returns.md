@@ -1,4 +1,4 @@
-# A shed lane returns to its slow worker, and cannot leave for 20 s
+# A shed lane returned to its slow worker, and could not leave for 20 s
 
 **How it showed.** The case "one lane that outruns its calls" of `TestAWorkerShedsOnlyTheLanesThatItsHandlerCannotKeepUpWith` failed at `56c6b4ce` and passed at `ebd4e07d`, with the same seed. The first failed 2 seeds of 20, and the second none of 40.
 
@@ -14,8 +14,10 @@ It is 8.9 s late by then, though the other worker has room. Both are of one memb
 
 That test stops its load at 33 s, and allows 5 s to drain. The backlog then takes about that long, so small changes of timing decide it. Its pass at `ebd4e07d` shows no fix, and it may fail again.
 
-**Why it is open.** The limit keeps a lane that is too much for anyone from going round all workers. A fix could give a rested worker some other lane than the one that it shed, or let a lane that came for balance leave at once. Either changes execution, and neither has been tried.
+**Fix.** That test did fail again, once producers kept one beat. Under the seventh rules, a rested worker is given the lightest lane that is free to move for load again, and one that was shed lately only if its giver has no other. So the lane that it shed stays away until it could leave again at once.
 
-**Test.** `TestALaneThatReturnsToAWorkerThatIsTooSlowForItIsShedAgainInTime` is marked.
+The other way was to let a lane that came for balance leave at once. I did not try it, since it would give up the limit that keeps a lane which is too much for anyone from going round all workers.
+
+**Test.** `TestALaneThatReturnsToAWorkerThatIsTooSlowForItIsShedAgainInTime` failed before. It and the older test are unchanged.
 
 **Found by** a tester, a model that did not write the code.

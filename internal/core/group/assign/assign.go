@@ -39,6 +39,7 @@ type Lane struct {
 	Worker int
 	Load   uint64
 	Loose  bool // it is between owners already, so sending it elsewhere costs nothing
+	Shed   bool // it moved for load so lately that it may not again, so a limited worker would be stuck with it
 }
 
 // share is a worker's lanes at one moment.
@@ -94,7 +95,7 @@ func (p *Problem) balance(takers *queue, shares []share) (changed []int) {
 		lanes := held[giver.worker]
 		i := p.evenest(lanes, giver.load, takers.first().load)
 		if takers.first().quota != Unlimited {
-			i = 0
+			i = max(slices.IndexFunc(lanes, func(number int) bool { return !p.Lanes[number].Shed }), 0)
 		}
 		if mayTake := func(number int) bool { return p.MayTake(takers.first().worker, giver.worker, number) }; !mayTake(lanes[i]) {
 			if i = slices.IndexFunc(lanes, mayTake); i < 0 {

@@ -120,10 +120,10 @@ func TestAssignorPutsHotLanesApart(t *testing.T) {
 		lanes   []Lane
 		want    []int
 	}{
-		{"a newcomer takes from the busiest", 3, []Lane{{0, 1, false}, {0, 1, false}, {1, 90, false}, {1, 99, false}}, []int{0, 0, 2, 1}},
-		{"a lone hot lane stays put", 2, []Lane{{0, 99, false}, {0, 1, false}}, []int{0, 1}},
-		{"a hot orphan goes to the idlest", 2, []Lane{{0, 99, false}, {1, 1, false}, {Nobody, 1, true}, {Nobody, 99, true}}, []int{0, 1, 0, 1}},
-		{"halves get a hot lane each", 2, []Lane{{0, 1, false}, {0, 1, false}, {0, 99, false}, {0, 99, false}}, []int{1, 0, 0, 1}},
+		{"a newcomer takes from the busiest", 3, []Lane{{0, 1, false, false}, {0, 1, false, false}, {1, 90, false, false}, {1, 99, false, false}}, []int{0, 0, 2, 1}},
+		{"a lone hot lane stays put", 2, []Lane{{0, 99, false, false}, {0, 1, false, false}}, []int{0, 1}},
+		{"a hot orphan goes to the idlest", 2, []Lane{{0, 99, false, false}, {1, 1, false, false}, {Nobody, 1, true, false}, {Nobody, 99, true, false}}, []int{0, 1, 0, 1}},
+		{"halves get a hot lane each", 2, []Lane{{0, 1, false, false}, {0, 1, false, false}, {0, 99, false, false}, {0, 99, false, false}}, []int{1, 0, 0, 1}},
 	} {
 		p := Problem{Lanes: test.lanes, Members: make([]int, test.workers), Allowances: []int{Unlimited}}
 		p.Solve()
