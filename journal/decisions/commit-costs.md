@@ -76,6 +76,6 @@ These are three runs of each build in turn, of `clearing.toml` at 40,000/s for 1
 | The scheduler | 6.3, 5.8, 5.4 | 4.9, 4.4, 3.9 |
 | Checking vouchers | 1.5, 1.4, 1.7 | 1.9, 1.6, 2.2 |
 
-The totals differ by 0.7 core, but the host stole less from the later build, so that overstates the gain. The parts come to about 0.3 core, or 3 µs an event at 100,000/s. The scheduler's part is shared among the changes, and was not split.
+The totals differ by 0.7 core, but the host stole less from the later build, so that overstates the gain. The parts come to about 0.3 core, or 3 µs an event at 100,000/s. The scheduler's part is shared among the changes, and was not split. Later runs on a quiet host showed that [a part can shrink while the whole does not](signature-tables.md#wide-tables-which-were-taken-out).
 
 I had expected bursts to halve the time of a check, by keeping its tables in the processor's cache. They did nothing for it, and checks may be slower. Twenty readers wake together, so the likely cause is that each runs on another processor.

@@ -37,7 +37,7 @@ A model that did not write the code compared it with the check of `d94c1eb`, in 
 
 ## What it costs
 
-A table takes 24 KB and 160 µs to make. A key earns one with 16 good signatures while it is among the latest 4,096 keys, so a process has 100 MB of them at most for each cluster or `Client`, and 50 MB of [wide ones](#wide-tables). With more keys than that in even use, none
+A table takes 24 KB and 160 µs to make. A key earns one with 16 good signatures while it is among the latest 4,096 keys, so a process has 100 MB of them at most for each cluster or `Client`. With more keys than that in even use, none
 earns a table, and checks cost what they did. Clients share only the table of the base point, which is a constant.
 
 ## What it gained by itself
@@ -54,9 +54,9 @@ Runs of 11 s on a quiet 32-core machine, in turn, each on top of the change to [
 
 The pace of that build spent part of the saving on more blocks. In a running cluster a fifth of a check goes on fetching the table's rows, which are rarely in a cache.
 
-## Wide tables
+## Wide tables, which were taken out
 
-Checks were still 14% of the clearing scenario at 100,000/s. Most of a table's rows miss the cache whatever its size, so a larger one costs only memory. These are µs for each of ten checks under 300 keys, with the cache disturbed in between. They are the tenth percentile of two runs on a crowded machine.
+Checks were still 14% of the clearing scenario at 100,000/s. Most of a table's rows miss the cache whatever its size, so I expected a larger one to cost only memory. These are µs for each of ten checks under 300 keys, with the cache disturbed in between. They are the tenth percentile of two runs on a crowded machine.
 
 | Teeth, combs and rounds of a key, and of the base point | KB | Additions and doublings | µs |
 |---|---|---|---|
@@ -66,9 +66,9 @@ Checks were still 14% of the clearing scenario at 100,000/s. Most of a table's r
 | 9, 7, 4 and 13, 5, 4 | 168 and 1,920 | 48 and 3 | 7.6, 7.8 |
 | 12, 3, 7 and 14, 3, 6 | 576 and 2,304 | 39 and 6 | 7.2, 8.2 |
 
-The chosen shapes have 252 digits, which is a bit less than the group's order needs. The one factor in 2^127 that does not fit goes to the library, like all else that a table cannot confirm. Digits now come from the factor or its negative, whichever is odd, which saves two multiplications of scalars.
+The shapes in bold have 252 digits, one fewer than the group's order needs, so one factor in 2^127 went to the library. Digits came from the factor or its negative, whichever is odd.
 
-Wide tables for all 4,096 keys would take 400 MB, so at most 512 are widened. These ran in turn for 10 s on 32 cores. The parts are seconds in profiles of 7 s.
+Wide tables for all 4,096 keys would take 400 MB, so at most 512 were widened. These ran in turn for 10 s on 32 cores. The parts are seconds in profiles of 7 s.
 
 | | Before | After |
 |---|---|---|
@@ -80,13 +80,23 @@ Wide tables for all 4,096 keys would take 400 MB, so at most 512 are widened. Th
 | p99 in ms | 124, 100, 101 | 109, 141, 145 |
 | Cores stolen | 0.6, 0.7, 0.1 | 0.3, 1.4, 2.0 |
 
-So a check takes about 14% less, which is 2% of an event, or 3.5 µs. That build widened a table at its 64th signature, so all 510 clients did so together, which may be part of its worse tail. It now goes by chance.
+That build widened a table at its 64th signature, so all 510 clients did so together, which may be part of its worse tail. The next went by chance. It ran for 12 s with one beat, on a host that stole at most 0.1 core:
+
+| | Before | After |
+|---|---|---|
+| Brokers' checks, in profiles of 9 s | 10.3, 9.7, 10.2 | 8.6, 8.3, 8.9 |
+| Clients', with 0.5 for making tables | 8.7, 8.2, 8.3 | 8.6, 7.8, 8.4 |
+| Brokers' µs an event | 85, 76, 77 | 77, 76, 77 |
+| Clients' | 65, 63, 64 | 66, 65, 66 |
+| All | 170, 159, 161 | 162, 161, 163 |
+
+The first run also paid for fresh memory. **A broker's check took 14% less, and its event cost the same.** The likely cause is that the tables push other data out of the cache. So they went, and are in the history, in the commit "Widen the tables of the keys that sign most". The lesson is that a part of a profile can shrink while the whole does not.
 
 Keeping a check's 8 KB of scratch in a pool, and off the stacks of hundreds of readers, gained nothing. Clients' checks took 8.2, 7.2 and 8.7 s without it, and 7.3, 8.2 and 7.7 with it.
 
 ## Fewer checkers, which were not built
 
-Brokers' checks of batches are now about 4.5% of that scenario, and 6% of a store at full size. Relays' are 1%.
+Brokers' checks of batches are about 5% of that scenario, and 6% of a store at full size. Relays' are 1%.
 
 | Idea | Gain, by estimate | Why not |
 |---|---|---|

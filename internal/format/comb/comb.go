@@ -3,7 +3,7 @@
 //
 // It never refuses a signature. It confirms one only if s is reduced and R is the canonical encoding of
 // [s]B - [k]A, for some k that equals the challenge modulo the group's order. ZIP-215 accepts every such
-// signature, and all but one in 2^126 of an honest signer's are confirmed. The caller must give the rest to a full verifier.
+// signature, and an honest signer makes no other. The caller must give the rest to a full verifier.
 // All inputs are public, so nothing here takes constant time.
 package comb
 
@@ -16,12 +16,10 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// A key's table takes 24 KB, or 96 KB if it is wide, and the base point's 576 KB. A check takes
-// 53 additions and 15 doublings, or 49 and 6.
+// A key's table takes 24 KB, and the base point's 192 KB. A check takes 56 additions and 15 doublings.
 var (
 	keyShape  = shape{teeth: 8, combs: 2, rounds: 16}
-	wideShape = shape{teeth: 9, combs: 4, rounds: 7}
-	baseShape = shape{teeth: 12, combs: 3, rounds: 7}
+	baseShape = shape{teeth: 11, combs: 2, rounds: 12}
 
 	base = sync.OnceValue(func() *table {
 		b, _ := decode(*curve.ED25519_BASEPOINT_COMPRESSED)
@@ -36,20 +34,12 @@ type Key struct {
 }
 
 // NewKey returns nil for bytes that are no point. It takes about as long as five ordinary checks.
-func NewKey(encoded [ed25519.PublicKeySize]byte) *Key { return newKey(encoded, keyShape) }
-
-// Widened returns the key with a wide table, which takes twice as long to make, and a sixth off each check.
-func (k *Key) Widened() *Key { return newKey(k.encoded, wideShape) }
-
-// Wide reports whether the key has such a table.
-func (k *Key) Wide() bool { return k.table.shape == wideShape }
-
-func newKey(encoded [ed25519.PublicKeySize]byte, s shape) *Key {
+func NewKey(encoded [ed25519.PublicKeySize]byte) *Key {
 	a, ok := decode(encoded)
 	if !ok {
 		return nil
 	}
-	return &Key{encoded, newTable(s, a)}
+	return &Key{encoded, newTable(keyShape, a)}
 }
 
 // Claim says that Key signed Message.
@@ -79,7 +69,7 @@ func Confirm(claims []Claim) bool {
 	return true
 }
 
-// sum finds the point that the signature's first half should encode. It returns false if it cannot.
+// sum finds the point that the signature's first half should encode. It returns false for a malformed one.
 func (c Claim) sum(into *point) bool {
 	if len(c.Signature) != ed25519.SignatureSize || !scalar.ScMinimalVartime(c.Signature[32:]) {
 		return false
@@ -90,13 +80,12 @@ func (c Claim) sum(into *point) bool {
 	_, _ = s.SetBits(c.Signature[32:])
 	_, _ = challenge.SetBytesModOrderWide(digest[:])
 	var ofBase, ofKey terms
-	if !base().choose(s, &ofBase) || !c.Key.table.choose(challenge, &ofKey) {
-		return false
-	}
+	base().choose(&s, &ofBase)
+	c.Key.table.choose(&challenge, &ofKey)
 	*into = neutral
-	for round := max(c.Key.table.rounds, baseShape.rounds) - 1; ; round-- {
+	for round := keyShape.rounds - 1; ; round-- {
 		ofBase.addRound(into, baseShape, round, false)
-		if ofKey.addRound(into, c.Key.table.shape, round, true); round == 0 {
+		if ofKey.addRound(into, keyShape, round, true); round == 0 {
 			return true
 		}
 		into.double()

@@ -3,11 +3,9 @@ package identity
 import (
 	"crypto"
 	"crypto/ed25519"
-	crand "crypto/rand"
+	"crypto/rand"
 	"encoding/hex"
 	"errors"
-	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -68,15 +66,10 @@ const tableAfter, busyKeys = 16, 4096
 // The first earlyTables keys need only sign twice, so that a client has its brokers' before any load begins.
 const earlyTables = 1024
 
-// One good signature in wideAfter widens its key's table, while there are fewer than wideTables, which take 50 MB.
-// That goes by chance, or all clients would widen their brokers' at the same block.
-const wideAfter, wideTables = 128, 512
-
 type ed25519Scheme struct {
 	verifier *cache.Verifier
 	busy     *lru.Cache[PublicKey, *busyKey]
 	repeated *atomic.Int64 // keys that have signed twice
-	wide     *atomic.Int64 // tables that have yet to be collected
 }
 
 type busyKey struct {
@@ -86,27 +79,23 @@ type busyKey struct {
 
 func newEd25519() Scheme {
 	busy, _ := lru.New[PublicKey, *busyKey](busyKeys) // fails only for a size below one
-	return ed25519Scheme{cache.NewVerifier(cache.NewLRUCache(cachedKeys)), busy, new(atomic.Int64), new(atomic.Int64)}
+	return ed25519Scheme{cache.NewVerifier(cache.NewLRUCache(cachedKeys)), busy, new(atomic.Int64)}
 }
 
 func (ed25519Scheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
 	if key, ok := signer.(ed25519.PrivateKey); ok {
 		return voi.Sign(voi.PrivateKey(key), message), nil // the same signature, in half the time
 	}
-	return signer.Sign(crand.Reader, message, crypto.Hash(0))
+	return signer.Sign(rand.Reader, message, crypto.Hash(0))
 }
 
 // Verify leaves every refusal to the library, so a table can change no verdict.
 func (s ed25519Scheme) Verify(claims ...Claim) bool {
 	tabled := make([]comb.Claim, 0, 16)
-	narrow := make([]*busyKey, 0, 16)
 	var others []Claim
 	for _, c := range claims {
 		if key, known := s.busy.Get(c.Key); known && key.table.Load() != nil {
 			tabled = append(tabled, comb.Claim{Key: key.table.Load(), Message: c.Message, Signature: c.Signature})
-			if !key.table.Load().Wide() {
-				narrow = append(narrow, key)
-			}
 		} else {
 			others = append(others, c)
 		}
@@ -123,23 +112,7 @@ func (s ed25519Scheme) Verify(claims ...Claim) bool {
 			key.table.Store(comb.NewKey(c.Key))
 		}
 	}
-	for _, key := range narrow {
-		if rand.IntN(wideAfter) == 0 {
-			s.widen(key)
-		}
-	}
 	return true
-}
-
-func (s ed25519Scheme) widen(key *busyKey) {
-	giveBack := func(wide *atomic.Int64) { wide.Add(-1) }
-	if s.wide.Add(1) > wideTables || key.table.Load().Wide() {
-		giveBack(s.wide)
-		return
-	}
-	table := key.table.Load().Widened()
-	runtime.AddCleanup(table, giveBack, s.wide)
-	key.table.Store(table)
 }
 
 func (s ed25519Scheme) earns(signed int64) bool {

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha512"
 	"math/big"
-	"runtime"
 	"slices"
 	"testing"
 
@@ -22,19 +21,16 @@ func signedClaim(message []byte) Claim {
 	return Claim{Key: key, Message: message, Signature: ed25519.Sign(claimSigner, message)}
 }
 
-// sameVerdict returns what a claim gets with no cache, alone and in a batch, with each of its key's tables and with none.
+// sameVerdict returns what a claim gets with no cache, alone and in a batch, both with its key's table and without.
 func sameVerdict(t *testing.T, s Scheme, c Claim) bool {
 	t.Helper()
 	want := verifyOnce(c.Key, c.Message, c.Signature)
-	tabled, wide := new(busyKey), new(busyKey)
-	if table := comb.NewKey(c.Key); table != nil {
-		tabled.table.Store(table)
-		wide.table.Store(table.Widened())
-	}
-	for _, key := range []*busyKey{new(busyKey), tabled, wide} {
+	tabled := new(busyKey)
+	tabled.table.Store(comb.NewKey(c.Key))
+	for _, key := range []*busyKey{new(busyKey), tabled} {
 		s.(ed25519Scheme).busy.Add(c.Key, key)
 		if alone, batched := s.Verify(c), s.Verify(c, signedClaim(nil)); alone != want || batched != want {
-			t.Fatalf("%+v is %v with no cache, %v alone and %v in a batch (table: %v, wide: %v)", c, want, alone, batched, key == tabled, key == wide)
+			t.Fatalf("%+v is %v with no cache, %v alone and %v in a batch (table: %v)", c, want, alone, batched, key == tabled)
 		}
 	}
 	return want
@@ -136,29 +132,6 @@ func earnsTable(t *testing.T, keysBefore int64, signatures int) {
 	}
 	if key, _ := s.busy.Peek(good.Key); key.table.Load() == nil {
 		t.Fatal("the key has no table")
-	}
-}
-
-func TestOnlyGoodSignaturesWidenATableAndOnlyWhileThereIsRoom(t *testing.T) {
-	s, good := newEd25519().(ed25519Scheme), signedClaim([]byte("pay"))
-	wideAfterAll := func(c Claim) bool {
-		for range 32 * wideAfter { // which all miss once in 10^14 runs
-			s.Verify(c)
-		}
-		key, _ := s.busy.Peek(good.Key)
-		return key.table.Load().Wide()
-	}
-	if s.wide.Store(wideTables); wideAfterAll(good) {
-		t.Error("a table was widened past the bound")
-	}
-	if s.wide.Add(-1); wideAfterAll(Claim{Key: good.Key, Signature: good.Signature}) {
-		t.Error("false signatures widened a table")
-	}
-	if !wideAfterAll(good) || s.wide.Load() != wideTables {
-		t.Fatalf("the table is narrow, or %d are counted", s.wide.Load())
-	}
-	for s.busy.Purge(); s.wide.Load() == wideTables; { // until its room is given back
-		runtime.GC()
 	}
 }
 
