@@ -67,7 +67,7 @@ func (l *Lane) take() (first uint64, events []fetch.Event) {
 		return l.taken, nil
 	}
 	if left := l.Left(l.taken); left < uint64(len(events)) {
-		l.beyond = events[left].Origin.Height
+		l.beyond = max(events[left].Origin.Height, 1) // a lost one has none, and the events after it are dropped here
 	}
 	first, events = l.taken, events[:min(uint64(len(events)), l.Left(l.taken))]
 	if l.taken += uint64(len(events)); owed && !l.Owes() {

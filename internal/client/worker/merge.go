@@ -92,7 +92,10 @@ func (r *Runner) advance(u *run) int {
 	r.learnHeads(u)
 	var first *queue
 	for _, q := range u.queues {
-		if q.knowsHead() && (first == nil || q.height < first.height) {
+		if q.knowsHead() && q.height == 0 && r.limit(q.lane) == 0 { // Until is of one moment, so all that any topic has left is earlier
+			q.height = math.MaxUint64
+		}
+		if q.knowsHead() && q.height < math.MaxUint64 && (first == nil || q.height < first.height) {
 			first = q
 		}
 	}
