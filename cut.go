@@ -45,6 +45,23 @@ func (c *Client) Cut(ctx context.Context, topic string, at time.Time) (Cut, erro
 	return Cut{topic, at, ends}, nil
 }
 
+// CutNow divides some topics between the same two blocks, after all that they had when it was called.
+// It goes by block time alone, so this machine's clock may be wrong.
+func (c *Client) CutNow(ctx context.Context, topics ...string) ([]Cut, error) {
+	now, err := c.conn.BlockTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cuts := make([]Cut, len(topics))
+	for i, topic := range topics {
+		cuts[i] = Cut{Topic: topic, At: now.Add(time.Nanosecond)}
+		if cuts[i].Ends, err = c.OffsetsAt(ctx, topic, cuts[i].At); err != nil {
+			return nil, err
+		}
+	}
+	return cuts, nil
+}
+
 // AwaitCommitted returns once a group has committed every event before a cut. It fails if the group is deleted meanwhile.
 func (c *Client) AwaitCommitted(ctx context.Context, group string, cut Cut) error {
 	var first *GroupInfo

@@ -64,19 +64,31 @@ func (c call) makeGroup(ctx context.Context, id string, topics []string) (group,
 	return made.(group), err
 }
 
-func (c call) createGroup(ctx context.Context, config tallylog.GroupConfig) error {
-	var ends [][]uint64
-	for i := 0; c.UnknownGroups == FromEnd && i < len(config.Topics); i++ {
-		lanes, err := c.catalog.client.DescribeTopic(ctx, config.Topics[i])
-		if err != nil {
+// endsOf returns those of one moment, or a group could get an event of one topic and miss a later event of another.
+func endsOf(ctx context.Context, client *tallylog.Client, topics []string) ([]uint64, error) {
+	ends := make([][]uint64, len(topics))
+	if len(topics) == 1 {
+		lanes, err := client.DescribeTopic(ctx, topics[0])
+		for _, l := range lanes {
+			ends[0] = append(ends[0], l.End)
+		}
+		return ends[0], err
+	}
+	cuts, err := client.CutNow(ctx, topics...)
+	for i, cut := range cuts {
+		ends[i] = cut.Ends
+	}
+	return lane.Joined(ends), err
+}
+
+func (c call) createGroup(ctx context.Context, config tallylog.GroupConfig) (err error) {
+	var start []uint64
+	if c.UnknownGroups == FromEnd {
+		if start, err = endsOf(ctx, c.catalog.client, config.Topics); err != nil {
 			return err
 		}
-		ends = append(ends, nil)
-		for _, l := range lanes {
-			ends[i] = append(ends[i], l.End)
-		}
 	}
-	err := c.catalog.client.Admin().ApplyOwn(ctx, tallylog.CreateGroup(config, lane.Joined(ends)))
+	err = c.catalog.client.Admin().ApplyOwn(ctx, tallylog.CreateGroup(config, start))
 	if err == nil {
 		c.Log.Warn("made a group for an unknown group.id", "group", config.Name, "topic", strings.Join(config.Topics, ","), "client", c.clientID, "from", c.origin)
 	}

@@ -206,11 +206,16 @@ func (c *Conn) Producers(ctx context.Context, member string, after uint64) (prod
 	return producers, nil
 }
 
+// BlockTime returns that of a block which is ordered after the call began.
+func (c *Conn) BlockTime(ctx context.Context) (time.Time, error) {
+	return Await(ctx, c, func(done func(time.Time, error)) func() { return c.Core.BlockTime(TimeLeft(ctx), done) })
+}
+
 // AwaitBlockTime returns once a block of that time or later has been executed, so that
 // no earlier event can still come. It fails at once if ctx would end first.
 func (c *Conn) AwaitBlockTime(ctx context.Context, at time.Time) error {
 	for {
-		now, err := Await(ctx, c, func(done func(time.Time, error)) func() { return c.Core.BlockTime(TimeLeft(ctx), done) })
+		now, err := c.BlockTime(ctx)
 		if err != nil || !at.After(now) {
 			return err
 		}

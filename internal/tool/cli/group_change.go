@@ -69,24 +69,38 @@ func (a *app) groupCreate() *cobra.Command {
 			return tallylog.Change{}, badInputf("--lane-offsets is for a group of one topic: give one of several --since")
 		}
 		names := group.AllTopics()
-		starts, cuts := make([][]uint64, len(names)), make([]tallylog.Cut, len(names))
-		for i, topic := range names {
+		cuts := make([]tallylog.Cut, len(names))
+		for i := 0; i < len(names) && !until.IsZero(); i++ {
 			var err error
-			if !until.IsZero() {
-				cuts[i], err = c.Cut(ctx, topic, until.Time)
-			}
-			if err == nil {
-				starts[i], err = start.resolve(ctx, c, topic, cuts[i].Ends)
-			}
-			if err != nil {
+			if cuts[i], err = c.Cut(ctx, names[i], until.Time); err != nil {
 				return tallylog.Change{}, err
 			}
 		}
-		if until.IsZero() {
-			return tallylog.CreateGroup(group, lane.Joined(starts)), nil
+		starts, err := start.resolveAll(ctx, c, names, cuts)
+		if err != nil {
+			return tallylog.Change{}, err
+		} else if until.IsZero() {
+			return tallylog.CreateGroup(group, starts), nil
 		}
-		return tallylog.CreateGroupUntil(group, lane.Joined(starts), cuts[0], cuts[1:]...), nil
+		return tallylog.CreateGroupUntil(group, starts, cuts[0], cuts[1:]...), nil
 	})
+}
+
+// resolveAll is resolve for each of a group's topics. Their ends must be of one moment,
+// or the group could get an event of one topic and miss a later event of another.
+func (s *groupStart) resolveAll(ctx context.Context, c *tallylog.Client, topics []string, cuts []tallylog.Cut) (_ []uint64, err error) {
+	if len(topics) > 1 && s.offset.fromEnd && cuts[0].Ends == nil {
+		if cuts, err = c.CutNow(ctx, topics...); err != nil {
+			return nil, err
+		}
+	}
+	starts := make([][]uint64, len(topics))
+	for i, topic := range topics {
+		if starts[i], err = s.resolve(ctx, c, topic, cuts[i].Ends); err != nil {
+			return nil, err
+		}
+	}
+	return lane.Joined(starts), nil
 }
 
 // resolve turns the start into offsets now, so that approvers see exactly what they sign.
