@@ -43,6 +43,8 @@ Across sites nobody reports on the beat, and blocks keep their schedule. So they
 | `faults/leader.toml`: the worst second's p99, and the longest gap in acknowledgements | 235, 143 | 227, **197** |
 | `faults/store-frozen.toml`, after its first second | 431, and 120 at worst | 338, and 83 at worst |
 | `four-sites.toml`, with 1.3 and 5.6 stolen. The mean wait for a batch was 6.3 and 6.1 ms, with as many blocks | 490 at 99 / 138 | 506 at **109 / 160** |
+| Three more pairs of it, with 3.9 to 6.8 stolen | 118 / 225, 105 / 169, 108 / 155 | 109 / 157, 115 / 202, 111 / 155 |
+| 400,000/s, in memory | Not run | **Fell behind** |
 
 So the beat alone does not halve the cost. **A step from no load costs more than it did:** the first second's p99 is 110 to 270 ms, against 100 to 160, since the beat starts at its shortest and its averages span 0.4 s.
 
