@@ -18,6 +18,8 @@ const (
 	tripsPerMove = 50
 	// strayAfter leaves a relay time to try a move twice.
 	strayAfter = 5 * moveEvery / 2
+	// A stream whose relay did not go is passed over for balkedFor, or it would be the best move again and again.
+	balkedFor = 10 * time.Second
 	// A stream counts for idleLoad bytes a second beyond what it sends, so that relays are spread
 	// before their traffic starts. One inside a voter is the last that producers choose.
 	idleLoad, idleEmbeddedLoad = 1 << 20, 1 << 15
@@ -37,6 +39,7 @@ type placement struct {
 	rate   measure.Average[float64] // bytes a second
 	away   time.Duration            // for which its relay has been connected elsewhere
 	useful time.Time                // since when moving it would have evened out the stores
+	balked time.Time                // when its relay last failed to go
 	stray  bool                     // it has stayed elsewhere, and gets only the least grant
 }
 
@@ -122,6 +125,7 @@ func (rs *relays) place(r *relayConn, s *stream) {
 	case p.at == payloads.Own:
 		rs.send(r, s, to, "it is new")
 	case i >= 0:
+		p.balked = rs.cfg.Loop.Now()
 		rs.send(r, s, to, "its relay did not go to the last one")
 	default:
 		rs.send(r, s, to, unfit)
@@ -163,7 +167,7 @@ func (rs *relays) evenOut(now time.Time) {
 		excess, added := from.level(0)-to.level(0), s.load()/to.share()
 		// A move that nearly swaps the two levels would be undone by noise.
 		worthwhile := from.id == s.placed.at && excess > evenEnough*from.level(0) && added < excess*3/4 &&
-			(!rs.stores.resting(to) || rs.overloaded(from))
+			(!rs.stores.resting(to) || rs.overloaded(from)) && (from.cutAndSlow() || now.Sub(s.placed.balked) >= balkedFor)
 		if gain := min(s.load()/from.share(), excess-added); !worthwhile || s.placed.useful.IsZero() {
 			s.placed.useful = now
 		} else if gain > most && (from.cutAndSlow() || now.Sub(s.placed.useful) >= max(moveEvery, tripsPerMove*rs.cfg.LeastDelay())) {
