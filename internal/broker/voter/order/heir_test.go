@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -63,7 +62,6 @@ func (c *cluster) stutter(p *simhost.Process, until time.Duration) {
 }
 
 func TestALeaderOnACrowdedMachineResignsThoughTheOthersAreALittleLate(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	c := newCluster(t, 7, 1)
 	for _, b := range c.brokers {
@@ -74,6 +72,19 @@ func TestALeaderOnACrowdedMachineResignsThoughTheOthersAreALittleLate(t *testing
 	c.load(47 * time.Millisecond)
 	c.stutter(c.brokers[0].process, 20*time.Second)
 	c.wantTerm(c.brokers[1], 1)
+}
+
+func TestALeaderStaysWhileAllMachinesAreAsCrowdedAsItsOwn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 1)
+	for _, b := range c.brokers {
+		b.TimerLag = 40 * time.Millisecond
+	}
+	c.start(c.brokers...)
+	c.awaitProgress(3*time.Second, c.brokers...)
+	c.load(47 * time.Millisecond)
+	c.RunFor(10 * time.Second)
+	c.wantTerm(c.brokers[1], 0)
 }
 
 func TestCrowdingThatFollowsTheLeadMovesItOnceRound(t *testing.T) {

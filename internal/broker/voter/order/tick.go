@@ -62,6 +62,7 @@ func (o *Order) wake() {
 func (o *Order) tick() {
 	if due := o.ticker.due; !due.IsZero() {
 		o.lateness.Add(o.cfg.Loop.Now().Sub(due))
+		o.lag.Add(o.cfg.Loop.Now().Sub(due))
 	}
 	o.wake()
 	o.clock.tick(tickPeriod)
