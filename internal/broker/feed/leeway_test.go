@@ -92,7 +92,7 @@ func TestOwnersThatCatchUpLeaveASpareSourceHalfAsMuchAsTheNewEvents(t *testing.T
 
 func TestWhatOwnersEarnComesOutOfTheLeastPaidOnlyWhileNewEventsAreSlow(t *testing.T) {
 	f := newRig(t, Config{}).feed
-	f.leeway.Rate, f.pace.catchUp.rate.Mean = 0, minPaid
+	f.leeway.Rate, f.pace.catchUp.rate.Mean, f.pace.carried = 0, minPaid, minPaid
 	quick := f.paidNow()
 	if f.leeway.Pressed = true; quick != minPaid || f.paidNow() > minPaid/4 {
 		t.Errorf("%.0f bytes a second are left, and %.0f while new events are slow", quick, f.paidNow())
