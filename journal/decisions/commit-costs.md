@@ -78,4 +78,6 @@ These are three runs of each build in turn, of `clearing.toml` at 40,000/s for 1
 
 The totals differ by 0.7 core, but the host stole less from the later build, so that overstates the gain. The parts come to about 0.3 core, or 3 µs an event at 100,000/s. The scheduler's part is shared among the changes, and was not split. Later runs on a quiet host showed that [a part can shrink while the whole does not](signature-tables.md#wide-tables-which-were-taken-out).
 
+At 100,000/s the same builds took 177, 158 and 172 µs, against 151, 156 and 161. The host stole 12 to 16 cores in all six, and blocks came 9 to 21 times a second, so those runs give no size either. No pair has run on a quiet host.
+
 I had expected bursts to halve the time of a check, by keeping its tables in the processor's cache. They did nothing for it, and checks may be slower. Twenty readers wake together, so the likely cause is that each runs on another processor.
