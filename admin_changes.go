@@ -113,7 +113,7 @@ func DeleteTopic(name string) Change {
 // again only in a later proposal than the one that deletes its group.
 //
 // With several topics, start has all the lanes of the first, then those of the second, and so on.
-// Take them all for one time, as [Client.CutNow] does, and past any split that the topics did not have together.
+// Take them all for one time, as [CutNow] does, and past any split that the topics did not have together.
 func CreateGroup(group GroupConfig, start []uint64) Change {
 	return Change{group: group.Name, creates: true, apply: func(c *wire.Cluster) error {
 		created, err := config.Group(group).Wire(c, start)

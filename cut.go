@@ -47,7 +47,7 @@ func (c *Client) Cut(ctx context.Context, topic string, at time.Time) (Cut, erro
 
 // CutNow divides some topics between the same two blocks, after all that they had when it was called.
 // It goes by block time alone, so this machine's clock may be wrong.
-func (c *Client) CutNow(ctx context.Context, topics ...string) ([]Cut, error) {
+func CutNow(ctx context.Context, c *Client, topics ...string) ([]Cut, error) {
 	now, err := c.conn.BlockTime(ctx)
 	if err != nil {
 		return nil, err

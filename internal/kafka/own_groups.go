@@ -74,7 +74,7 @@ func endsOf(ctx context.Context, client *tallylog.Client, topics []string) ([]ui
 		}
 		return ends[0], err
 	}
-	cuts, err := client.CutNow(ctx, topics...)
+	cuts, err := tallylog.CutNow(ctx, client, topics...)
 	for i, cut := range cuts {
 		ends[i] = cut.Ends
 	}

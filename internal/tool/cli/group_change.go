@@ -90,7 +90,7 @@ func (a *app) groupCreate() *cobra.Command {
 // or the group could get an event of one topic and miss a later event of another.
 func (s *groupStart) resolveAll(ctx context.Context, c *tallylog.Client, topics []string, cuts []tallylog.Cut) (_ []uint64, err error) {
 	if len(topics) > 1 && s.offset.fromEnd && cuts[0].Ends == nil {
-		if cuts, err = c.CutNow(ctx, topics...); err != nil {
+		if cuts, err = tallylog.CutNow(ctx, c, topics...); err != nil {
 			return nil, err
 		}
 	}

@@ -4,7 +4,7 @@
 
 **Cause.** The command, like a Kafka gateway with `--unknown-groups end`, asked for each topic's ends in turn, so the second topic started a few blocks later than the first.
 
-**Fix.** Both use `Client.CutNow`, which takes one block time from the cluster, and finds every topic's offsets for that. The machine's own clock has no part in it. `--since` was always of one moment. A count of events, or the oldest kept ones, cannot be, and the manual now says so.
+**Fix.** Both use `CutNow`, which takes one block time from the cluster, and finds every topic's offsets for that. The machine's own clock has no part in it. `--since` was always of one moment. A count of events, or the oldest kept ones, cannot be, and the manual now says so.
 
 **Tests.** `TestAGroupOfSeveralTopicsStartsAtTheirEndsOfOneMoment` and `TestUnknownGroupOfSeveralTopicsStartsAtTheirEndsOfOneMoment` fail without the fix.
 
