@@ -19,6 +19,7 @@ type Disk interface {
 	ReadBundle(payloads.Name) ([]byte, error)
 	ReadParts([]payloads.Part) ([][]byte, error)
 	File(payloads.Chapter, chapter.Table) (held []bool, err error)
+	Weigh(after, height uint64) (payloads.Weight, error)
 	Trim(floor uint64) error
 	SpareGivenUp(era *identity.Era, floor uint64) (uint64, error)
 	ClearGivenUp(*identity.Era) (cleared bool, _ error)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/storage/datadir"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 const (
@@ -18,21 +19,51 @@ const (
 func (d *descent) survey(filings []datadir.Filing) {
 	l, left := d.cfg.Loop, len(filings)
 	d.unsurveyed = filings[left-1].After
-	since := l.Now()
+	since, whole := l.Now(), true
 	for _, f := range filings {
 		d.stores.File(l, f.Chapter, nil, func(held []bool) {
-			d.cfg.Store.NoteFiled(f, held)
+			whole = d.cfg.Store.NoteFiled(f, held) && whole
 			if left--; left > 0 {
 				return
 			}
-			var rest time.Duration
-			if d.cfg.Delay != nil && d.cfg.Delay() > 0 {
-				rest = min(surveyRest*l.Now().Sub(since), maxYield)
+			most := surveyStep
+			// After a recovery, a store may have another history at the same heights, which only hashes tell.
+			if !whole || d.cfg.Trust.Cluster().Era().LastRecovery().Parent != nil {
+				most = 0
 			}
-			l.After(rest, func() {
-				d.looking = false
-				d.goOn()
-			})
+			d.rest(since, func() { d.weigh(most) })
 		})
 	}
+}
+
+// weigh goes on below a survey that found all whole, with one question for so many chapters. It takes twice as many after
+// a match, and half as many after none. That ends at a chapter that lacks a bundle or has one twice, which is surveyed.
+func (d *descent) weigh(most int) {
+	w, since := d.cfg.Store.Weighing(d.unsurveyed, most), d.cfg.Loop.Now()
+	if most < surveyStep || w.Len() == 0 || d.changes != d.changed {
+		d.looking = false
+		d.goOn()
+		return
+	}
+	d.cfg.Stores.Weigh(d.cfg.Loop, w.After, w.Height, func(weight payloads.Weight) {
+		switch {
+		case weight.Unknown:
+			most = 0
+		case weight.Pending:
+		case d.cfg.Store.NoteWeighed(w, weight.Sum):
+			d.unsurveyed, most = w.After, 2*w.Len()
+		default:
+			most = w.Len() / 2
+		}
+		d.rest(since, func() { d.weigh(most) })
+	})
+}
+
+// rest follows a step that began at some time.
+func (d *descent) rest(since time.Time, then func()) {
+	var rest time.Duration
+	if d.cfg.Delay != nil && d.cfg.Delay() > 0 {
+		rest = min(surveyRest*d.cfg.Loop.Now().Sub(since), maxYield)
+	}
+	d.cfg.Loop.After(rest, then)
 }

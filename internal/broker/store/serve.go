@@ -107,6 +107,14 @@ func (s *Store) answerBulk(m *wire.StoreCall, body []byte, r reply) (func(), err
 		return s.file(r, kind.Offer, append(chapter.Table{}, body...)), nil
 	case *wire.StoreCall_Filed:
 		return s.file(r, kind.Filed, nil), nil
+	case *wire.StoreCall_Weigh:
+		return s.onDisk(r, func(a *wire.StoreAnswer) ([]byte, error) {
+			w, err := s.cfg.Disk.Weigh(kind.Weigh.GetAfter(), kind.Weigh.GetHeight())
+			if err == nil {
+				a.Weight, a.Weighing = &w.Sum, w.Pending
+			}
+			return nil, err
+		}), nil
 	}
 	return func() { r(&wire.StoreAnswer{Process: s.process}) }, nil
 }

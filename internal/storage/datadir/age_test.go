@@ -199,3 +199,51 @@ func TestOnlyTheChaptersSinceSomeBundlesAreSearchedForThem(t *testing.T) {
 		t.Errorf("it gives %v after %+v", ordered, w)
 	}
 }
+
+func TestNoRowsAreReadToFindThatNothingIsLacking(t *testing.T) {
+	folder := &counting{FS: simhost.NewDisk(0).Mount(), work: &work{}}
+	dir := create(t, folder)
+	must(t, newScript(5, 1).Play(dir, 0, 5))
+	_, err := dir.Summary(0, 5)
+	w := folder.of(func() {
+		_, lackedErr := dir.Lacked(5, nil)
+		must(t, errors.Join(err, lackedErr))
+	})
+	if w.read > 0 {
+		t.Errorf("it read %d bytes", w.read)
+	}
+}
+
+// wholeSync can sync a simulated disk all at once.
+type wholeSync struct{ *counting }
+
+func (c wholeSync) SyncDisk() error {
+	c.diskSyncs++
+	names, err := c.FS.List()
+	for _, name := range names {
+		f, err := c.FS.Open(name, disk.Cached)
+		if err != nil {
+			return err
+		} else if err := errors.Join(f.Sync(), f.Close()); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func TestAMovedFolderOfManyFilesSurvivesAPowerLossOnceItIsOpen(t *testing.T) {
+	const chapters = 2100
+	script, original := datadirtest.NewScript(identitytest.New(4, 1).Cheap(), chapters, 1, 1), simhost.NewDisk(0)
+	clear(script.States)
+	dir := create(t, original.Mount())
+	for i := range uint64(chapters) {
+		must(t, errors.Join(script.Play(dir, i, i+1), dir.Trim(0, i+1)))
+	}
+	d := copied(t, original)
+	folder := wholeSync{&counting{FS: d.Mount(), work: &work{}}}
+	if open(t, folder); folder.diskSyncs != 1 {
+		t.Fatalf("the start took %+v", folder.work)
+	}
+	d.Restore(d.Synced())
+	must(t, script.Verify(open(t, d.Mount()), 0, chapters))
+}

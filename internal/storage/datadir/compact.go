@@ -146,6 +146,9 @@ func (s *Store) recount() (current bool, err error) {
 	changed, more := s.places.takeChanged(step)
 	for _, k := range changed {
 		file, _, err := s.sizedPlaces(k)
+		if err == nil {
+			err = s.weighFiles(k.height-1, k.height) // while the file is cached, so that a voter's start has none read
+		}
 		if err != nil {
 			return false, err
 		}

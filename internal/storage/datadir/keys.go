@@ -29,6 +29,7 @@ type tally struct {
 	count       int
 	bottom, top uint64 // the first one's after, and the last one's height
 	digest      uint64 // tells one set from another, whatever their trees' shapes
+	cuts        uint64 // their sum
 	broken      bool   // some key does not start where the one before it ends
 }
 
@@ -36,16 +37,19 @@ func (t *tally) add(next tally) {
 	if t.count == 0 {
 		*t = next
 	} else if next.count > 0 {
-		*t = tally{t.count + next.count, t.bottom, next.top, t.digest + next.digest, t.broken || next.broken || next.bottom != t.top}
+		*t = tally{t.count + next.count, t.bottom, next.top, t.digest + next.digest, t.cuts + next.cuts, t.broken || next.broken || next.bottom != t.top}
 	}
 }
 
 func tallyOf(ks []key) (t tally) {
 	for _, k := range ks {
-		t.add(tally{count: 1, bottom: k.after, top: k.height, digest: scramble(scramble(k.after) + k.height)})
+		t.add(tally{count: 1, bottom: k.after, top: k.height, digest: k.digest(), cuts: k.cut})
 	}
 	return t
 }
+
+// digest must not change, since stores and their voter compare sums of it.
+func (k key) digest() uint64 { return scramble(scramble(k.after) + k.height) }
 
 // scramble is the last step of SplitMix64.
 func scramble(x uint64) uint64 {
@@ -136,6 +140,11 @@ func (ks keys) with(k key) keys {
 		return ks
 	}
 	return ks.splice(from, to, k)
+}
+
+// replace puts some keys, in order, in the place of those that end above one height, and at or below another.
+func (ks keys) replace(above, upTo uint64, added []key) keys {
+	return ks.splice(ks.above(above), ks.above(upTo), added...)
 }
 
 // without removes any key of a height.

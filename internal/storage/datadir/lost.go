@@ -69,7 +69,7 @@ func (s *Dir) needsNoMore(height uint64) bool {
 // Lacked returns the kept events of some bundles of the chapter at a height.
 func (s *Dir) Lacked(height uint64, bundles []uint32) (lacked lost.Set, _ error) {
 	f, err := s.filedAt(0, height)
-	if err != nil {
+	if err != nil || len(bundles) == 0 {
 		return lacked, err
 	}
 	rows, err := f.readChecked(f.AllRows())

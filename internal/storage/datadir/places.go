@@ -34,6 +34,7 @@ type placeFiles struct {
 	sound      keys       // with a places file that is not known to be damaged
 	incomplete keys       // that are marked, or have lost a bundle
 	whole      keys       // that are sound, and not incomplete
+	weighed    keys       // those whose weights are known, each with that as its cut
 	lost       map[loss]bool
 	found      keys  // at the start, until takeChanged has given them
 	changed    []key // whose files have come or gone since takeChanged
@@ -91,7 +92,9 @@ func (s *placeFiles) locked(f func()) {
 	f()
 }
 
-func (s *placeFiles) sets() []*keys { return []*keys{&s.known, &s.sound, &s.incomplete, &s.whole} }
+func (s *placeFiles) sets() []*keys {
+	return []*keys{&s.known, &s.sound, &s.incomplete, &s.whole, &s.weighed}
+}
 
 // present returns the chapters that have any bundle here.
 func (s *placeFiles) present() (ks keys) {
@@ -148,7 +151,7 @@ func (s *placeFiles) open(k key) (*placed, error) {
 	}
 	s.locked(func() {
 		if current = puts == s.puts && s.sound.has(k); current && p == nil {
-			s.sound, s.whole = s.sound.without(k.height), s.whole.without(k.height)
+			s.sound, s.whole, s.weighed = s.sound.without(k.height), s.whole.without(k.height), s.weighed.without(k.height)
 		} else if current {
 			s.cache.put(k, p)
 		}
@@ -265,7 +268,10 @@ func (s *placeFiles) write(k key, file *placed) error {
 	file.remains = s.remainsAfter(k, places)
 	marked := !s.alone && slices.Contains(places, bundlelog.Place{})
 	var rival key // of a history that a recovery gave up
-	s.locked(func() { rival, _ = s.known.at(k.height) })
+	s.locked(func() {
+		rival, _ = s.known.at(k.height)
+		s.weighed = s.weighed.without(k.height)
+	})
 	if rival != k && rival != (key{}) {
 		if err := s.remove(rival); err != nil {
 			return err

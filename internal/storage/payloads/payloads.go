@@ -33,6 +33,13 @@ type Chapter struct {
 	Hash          proof.Hash
 }
 
+// Weight is what some stores have filed of a range of chapters, as one number.
+type Weight struct {
+	Sum uint64
+	// Pending says that a store has more files to read, and is to be asked again. Unknown says that one cannot tell.
+	Pending, Unknown bool
+}
+
 // Name is all that a store needs to find an ordered bundle, loose or filed.
 type Name struct {
 	batch.Ref
@@ -185,6 +192,8 @@ type Stores interface {
 	// File offers a chapter whose checkpoint is durable, and says which of its bundles the listed
 	// stores have filed. With a nil table, it only asks.
 	File(l loop.Loop, c Chapter, t chapter.Table, done func(held []bool))
+	// Weigh adds up what the listed stores have filed of the chapters above one height, up to another.
+	Weigh(l loop.Loop, after, height uint64, done func(Weight))
 	// Conditions describes each store that is listed or connected, other than Own.
 	Conditions() []*wire.StoreCondition
 	// Watch tells of each store that comes, with its loose bundles, or goes, and of damage to a chapter's bundles.
