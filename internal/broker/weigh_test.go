@@ -52,7 +52,9 @@ func TestALongHistoryIsNotWholeUntilWhatAStoreLostIsBack(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "places") || name > fmt.Sprintf("places-%016d", old) })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, "places") || name > fmt.Sprintf("places-%016d", old)
+	})
 	if err := store.Mount().Remove(slices.Max(names)); err != nil {
 		t.Fatal(err)
 	}

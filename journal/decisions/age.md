@@ -59,11 +59,34 @@ A voter keeps only in memory that its stores have a chapter. So after its start,
 
 At first it did so from nine chapters on. That moved the timing of `TestExtractsAreMadeWhileStoresAreWipedRolledBackAndDrained`, so that one store made two segments of 8 MiB and passed the test's bound, though nothing had leaked. It now takes a full step of 32, and the test is unchanged.
 
-**This still follows the history,** and `safe-to-stop` waits for it. One call for a range of chapters would save about half, since the rest is reading files. To end it, a store would keep a digest of its places in its restart file, and the voter the digest that it expects. That must hold across a crash between the two files, and a restore over the same names. It was not built.
+### One number for many chapters
+
+That still took a round trip and three files for each chapter, at every start and whenever a store reconnected. Now each bundle has a weight of 64 bits that looks random, and a chapter's weights add up to the digest that the tree already has of its key. A store answers for a range with the sum of what it holds. The sums of the listed stores come to the voter's digest only if each bundle is at just one of them, so the voter reads no file. After a survey of 32 that finds all whole, it asks about twice as many at each match, up to 8,192, and half as many at each miss. It surveys where that ends.
+
+| Option | Outcome |
+|---|---|
+| One call that lists each chapter's bundles | Not built. Both ends still read a file for each chapter |
+| Ranges of whole chapters | Of no use, since a chapter's bundles are spread over all stores |
+| A digest in the store's restart file | Not built. After a restore over the same names, or a copy of a running store, that file can be newer than the places, and would vouch for what is gone |
+| **Sums that a store takes from its files, and keeps in memory** | Chosen |
+
+These are for a day's chapters in memory, with four idle members of two stores each on four cores. Each is the time from a start, after a kill, until `status` showed nothing missing. It was first asked after a second.
+
+| What started | Before | After |
+|---|---|---|
+| A broker and both its stores | 21.8 s, in one run | 4.1, 5.8 and 5.6 s |
+| A broker alone | Not timed, but the same questions | 1.2, 1.3 and 1.2 s |
+| One store | Likewise | 3.7, 5.1 and 7.8 s |
+
+A week, and the p99 meanwhile, were not measured again.
+
+**Some of this still follows the history.** A store reads each places file once after its own start, and `TestAStoreThatHasJustStartedConfirmsItsChaptersWithoutReadingEach` is marked for that. Three cases are surveyed as before: stores of the sixth release, which give no sum; chapters with a bundle at two stores, as after a refill while one was away; and every chapter of a cluster that was ever recovered. Weights go by heights, and there only a hash tells two histories apart.
+
+A wrong guess: the 6% of a voter that `Lacked` took in an overloaded run was thought to be this walk. It is the reading of all a chapter's rows, to name the events of the bundles that it lacks. It did so even if the stores had just answered that none was lacking, and now does not. One such voter had fetched no bundle in the whole run, so that was probably its case. The gain was not measured.
 
 ## What else still follows the history
 
-- **A Kafka look-up by time** goes by producers' timestamps, so a gateway's first one reads all that comes before its answer. To start from the time of appending would skip an event that is stamped ahead. Brokers could bound the search if execution kept each topic's greatest lead of a timestamp over block time, for a few stretches of history. Manifests have no timestamps, so that takes a new format between stores and voters, and new rules.
+- **A Kafka look-up by time** goes by producers' timestamps, so a gateway's first one reads all that comes before its answer. To start from the time of appending would skip an event that is stamped ahead. Brokers could bound the search if execution kept each topic's greatest lead of a timestamp over block time, for a few stretches of history. Manifests have no timestamps, so that takes a new format between stores and voters, and new rules. `TestALookUpByTimeDoesNotReadAllBeforeItsAnswer` is marked for it.
 - **A backup** reads all of itself back at each run, and **a copied or restored folder** is read whole before its broker starts. Both are promises.
 - After a recovery, a loose bundle of a stream that never had one ordered still has every chapter's table read, beside other work.
 - Each checkpoint lists every segment, in about 8 bytes.
