@@ -39,7 +39,7 @@ func (d *descent) survey(filings []datadir.Filing) {
 // weigh goes on below a survey that found all whole, with one question for so many chapters. It takes twice as many after
 // a match, and half as many after none. That ends at a chapter that lacks a bundle or has one twice, which is surveyed.
 func (d *descent) weigh(most int) {
-	w, since := d.cfg.Store.Weighing(d.unsurveyed, most), d.cfg.Loop.Now()
+	w, since := datadir.NewWeighing(d.cfg.Store, d.unsurveyed, most), d.cfg.Loop.Now()
 	if most < surveyStep || w.Len() == 0 || d.changes != d.changed {
 		d.looking = false
 		d.goOn()
@@ -50,7 +50,7 @@ func (d *descent) weigh(most int) {
 		case weight.Unknown:
 			most = 0
 		case weight.Pending:
-		case d.cfg.Store.NoteWeighed(w, weight.Sum):
+		case w.Note(weight.Sum):
 			d.unsurveyed, most = w.After, 2*w.Len()
 		default:
 			most = w.Len() / 2

@@ -96,23 +96,24 @@ type Weighing struct {
 	After, Height uint64
 	chapters      keys
 	doubts        uint64 // when it was put
+	elsewhere     *elsewhere
 }
 
-// Weighing returns the question about at most so many of the newest kept chapters up to a height. It does not block.
-func (s *Dir) Weighing(height uint64, most int) Weighing {
+// NewWeighing returns the question about at most so many of the newest kept chapters up to a height. It does not block.
+func NewWeighing(s *Dir, height uint64, most int) Weighing {
 	chapters := s.catalog.present().between(s.History.Floor(), height).newest(min(most, maxWeighing)).unbrokenEnd()
-	return Weighing{chapters.tally().bottom, chapters.top(), chapters, s.Again(Filing{}).doubts}
+	return Weighing{chapters.tally().bottom, chapters.top(), chapters, s.Again(Filing{}).doubts, &s.elsewhere}
 }
 
 // Len returns the number of its chapters.
 func (w Weighing) Len() int { return w.chapters.len() }
 
-// NoteWeighed is NoteFiled for the sum of the stores' answers. It does not block.
-func (s *Dir) NoteWeighed(w Weighing, sum uint64) (whole bool) {
+// Note is Dir.NoteFiled for the sum of the stores' answers. It does not block.
+func (w Weighing) Note(sum uint64) (whole bool) {
 	if sum != w.chapters.tally().digest {
 		return false
 	}
-	e, chapters := &s.elsewhere, slices.Collect(w.chapters.all())
+	e, chapters := w.elsewhere, slices.Collect(w.chapters.all())
 	e.locked(func() {
 		if whole = w.doubts == e.doubts; whole {
 			e.whole = e.whole.replace(w.After, w.Height, chapters)

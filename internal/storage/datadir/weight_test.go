@@ -53,8 +53,8 @@ func TestWeightsMatchJustWhereEachBundleIsAtOneStore(t *testing.T) {
 				stores[k] = openStore(t, disks[k])
 			}
 			for range 10 {
-				w := voter.Weighing(5*(1+random.Uint64N(blocks/5)), 1+random.IntN(6))
-				got := voter.NoteWeighed(w, weigh(t, w, stores...))
+				w := datadir.NewWeighing(voter, 5*(1+random.Uint64N(blocks/5)), 1+random.IntN(6))
+				got := w.Note(weigh(t, w, stores...))
 				if matches[got]++; got != eachOnce(t, voter, w, stores) {
 					t.Fatalf("from %d to %d, a match is %v", w.After, w.Height, got)
 				}
@@ -93,11 +93,11 @@ func TestNoWeightCountsAfterDamageOrAChangeOfStores(t *testing.T) {
 	voter, store := createVoter(t, simhost.NewDisk(0)), openStore(t, d)
 	_, err := playThrough(script, script.Blocks, voter, store)
 	must(t, err)
-	w := voter.Weighing(math.MaxUint64, 4)
-	if voter.Doubt(0); voter.NoteWeighed(w, weigh(t, w, store)) {
+	w := datadir.NewWeighing(voter, math.MaxUint64, 4)
+	if voter.Doubt(0); w.Note(weigh(t, w, store)) {
 		t.Error("an answer from before a change of stores counts")
 	}
-	if w = voter.Weighing(math.MaxUint64, 4); !voter.NoteWeighed(w, weigh(t, w, store)) || voter.Usage().MissingBlocks > 0 {
+	if w = datadir.NewWeighing(voter, math.MaxUint64, 4); !w.Note(weigh(t, w, store)) || voter.Usage().MissingBlocks > 0 {
 		t.Fatal("a sound store does not close the gaps")
 	}
 	sound := d.Snapshot()
@@ -107,7 +107,7 @@ func TestNoWeightCountsAfterDamageOrAChangeOfStores(t *testing.T) {
 		weigh(t, w, store)
 		d.FlipBit(named(t, d.Mount(), kind)[0], 60)
 		_, err := store.Scrub(math.MaxInt32)
-		if must(t, err); len(store.TakeDamaged()) == 0 || voter.NoteWeighed(w, weigh(t, w, store)) {
+		if must(t, err); len(store.TakeDamaged()) == 0 || w.Note(weigh(t, w, store)) {
 			t.Errorf("damage to %s does not show", kind)
 		}
 	}
@@ -121,7 +121,7 @@ func weighingAll(t *testing.T, chapters int) work {
 	folder := &counting{FS: d.Mount(), work: &work{}}
 	store, err := datadir.OpenStore(folder, cluster, 0)
 	must(t, errors.Join(playErr, err))
-	return folder.of(func() { weigh(t, voter.Weighing(math.MaxUint64, chapters), store) })
+	return folder.of(func() { weigh(t, datadir.NewWeighing(voter, math.MaxUint64, chapters), store) })
 }
 
 func TestAStoreThatHasJustStartedConfirmsItsChaptersWithoutReadingEach(t *testing.T) {
