@@ -12,7 +12,7 @@ import (
 const (
 	// A worker tries all other homes before it comes back, so one that does within insistFor can use no other.
 	insistFor = 10 * time.Second
-	// Workers that own lanes here leave a few at each survey, since their new homes must first read from this one's spool.
+	// Workers that have lanes open here leave a few at each survey, since their new homes must first read from this one's spool.
 	ownersShed = 4
 )
 
@@ -37,7 +37,7 @@ func (f *Feed) shed() {
 	}
 	left := ownersShed
 	for _, c := range slices.Clone(f.consumers) {
-		if owner := len(c.owned) > 0; (!owner || left > 0) && c.turnAway() && owner {
+		if owner := len(c.subscriptions) > 0; (!owner || left > 0) && c.turnAway() && owner {
 			left--
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,17 +9,17 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
-// crowded is what followed when one store of each member fell to a third of its speed.
+// crowded is what followed when one store of each member became slow.
 type crowded struct {
-	worst time.Duration // p99 of any second, after the first two
-	moves int           // of streams
-	used  float64       // the mean part of those stores' time, in the last seconds
+	p99s        []time.Duration // by second
+	moves, lost int             // of streams, and lanes
+	used        float64         // the mean part of those stores' time, in the last seconds
 }
 
-// crowdStores loads three stores a member to about two fifths, mostly by the bytes that they send. Every
-// member has a slow one, so that workers cannot simply do without some members.
-func crowdStores(t testing.TB, seed uint64) (c crowded) {
-	const rate, seconds, last = 200, 16, 4
+// crowdStores loads three stores a member to about two fifths, mostly by the bytes that they send. Every member
+// has a slow one, so that workers cannot simply do without some members. They have less choice still if one is dead.
+func crowdStores(t testing.TB, seed uint64, slower time.Duration, dead, seconds int) (c crowded) {
+	const rate, last = 200, 4
 	costs := func(slower time.Duration) simhost.Costs {
 		costs := simhost.ServerCosts(8 * slower)
 		costs.ReadKiB, costs.SentKiB = 10*costs.ReadKiB, 200*costs.SentKiB
@@ -31,34 +32,37 @@ func crowdStores(t testing.TB, seed uint64) (c crowded) {
 				store.Cores = &simhost.Cores{Count: 1, Costs: costs(1)}
 			}
 		}
-		l.phase(rate, 2*time.Second)
-		before := l.streamsMoved()
-		for _, b := range l.brokers {
-			b.stores[0].Cores.Costs = costs(3)
+		live := l.brokers[:len(l.brokers)-dead]
+		for _, b := range l.brokers[len(live):] {
+			b.kill()
+			b.gone = true
+			defer func() { b.gone = false }()
 		}
 		l.phase(rate, 2*time.Second)
-		for left := seconds - 2; left > 0; left-- {
-			for i := 0; left == last && i < len(l.brokers); i++ {
-				l.brokers[i].stores[0].Cores.Used = 0
+		before := streamsMoved(live)
+		for _, b := range l.brokers {
+			b.stores[0].Cores.Costs = costs(slower)
+		}
+		for left := seconds; left > 0; left-- {
+			for i := 0; left == last && i < len(live); i++ {
+				live[i].stores[0].Cores.Used = 0
 			}
-			c.worst = max(c.worst, l.phase(rate, time.Second).p99)
+			c.p99s = append(c.p99s, l.phase(rate, time.Second).p99.Round(time.Millisecond))
 		}
-		for _, b := range l.brokers {
-			c.used += b.stores[0].Cores.Used.Seconds() / last / float64(len(l.brokers))
+		for _, b := range live {
+			c.used += b.stores[0].Cores.Used.Seconds() / last / float64(len(live))
 		}
-		if c.moves = l.streamsMoved() - before; l.lanesLost > 0 {
-			t.Errorf("%d lanes were lost", l.lanesLost)
-		}
+		c.moves, c.lost = streamsMoved(live)-before, l.lanesLost
 	})
 	for _, v := range result.Violations {
 		t.Error(v)
 	}
-	t.Logf("seed %d: worst p99 %v, %d moves, %.2f used", seed, c.worst.Round(time.Millisecond), c.moves, c.used)
+	t.Logf("seed %d: %+v", seed, c)
 	return c
 }
 
-func (l *load) streamsMoved() (moves int) {
-	for _, b := range l.brokers {
+func streamsMoved(brokers []*brokerNode) (moves int) {
+	for _, b := range brokers {
 		for change, count := range b.process.Loop.Measures().Snapshot().Changes {
 			if change.Action == measure.MovedStream {
 				moves += int(count)
@@ -70,14 +74,22 @@ func (l *load) streamsMoved() (moves int) {
 
 func TestAStoreWithAThirdOfItsSpeedGetsWhatItCanCarry(t *testing.T) {
 	t.Parallel()
-	if c := crowdStores(t, 1); c.worst > 150*time.Millisecond || c.used < 0.3 {
-		t.Errorf("a second had a p99 of %v, and the slow stores worked for %.2f of the time", c.worst, c.used)
+	if c := crowdStores(t, 1, 3, 0, 16); slices.Max(c.p99s[2:]) > 100*time.Millisecond || c.used < 0.3 || c.lost > 0 {
+		t.Errorf("it went %+v", c)
+	}
+}
+
+func TestWorkersLeaveAStoreThatIsTooSlowEvenWithoutStreams(t *testing.T) {
+	t.Parallel()
+	if c := crowdStores(t, 3, 6, 1, 8); slices.Max(c.p99s[6:]) > time.Second {
+		t.Errorf("it went %+v", c)
 	}
 }
 
 // BenchmarkCrowdedStores plays one seed an iteration.
 func BenchmarkCrowdedStores(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
-		crowdStores(b, seed)
+		crowdStores(b, seed, 3, 0, 16)
+		crowdStores(b, seed, 6, 1, 16)
 	}
 }

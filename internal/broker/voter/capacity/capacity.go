@@ -28,7 +28,7 @@ const (
 	// time that growing takes, double with each relapse.
 	minRest, maxRest = 2 * time.Second, 32 * time.Second
 	// Moving a worker costs it a source, and parts its lanes from their spool. So homes follow only after so many strained steps.
-	lastingSteps = 4
+	lastingSteps = 6
 )
 
 // Store is the judgement of one store. The zero value has a full share.

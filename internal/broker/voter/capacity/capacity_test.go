@@ -92,10 +92,10 @@ func TestOnlyALastingStrainMovesWorkers(t *testing.T) {
 	if capacity.Judge(stores); slow.Share() == 1 || slow.LastingShare() < 1 {
 		t.Errorf("after one step its shares are %v and %v", slow.Share(), slow.LastingShare())
 	}
-	for range 3 {
+	for range 5 {
 		capacity.Judge(stores)
 	}
 	if slow.LastingShare() != slow.Share() {
-		t.Errorf("after four its shares are %v and %v", slow.Share(), slow.LastingShare())
+		t.Errorf("after six its shares are %v and %v", slow.Share(), slow.LastingShare())
 	}
 }
