@@ -36,6 +36,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [offered-stalls](decisions/offered-stalls.md) | Sources say whom they keep waiting, and one clock for each late lane decides when it moves |
 | [lagging-brokers](decisions/lagging-brokers.md) | Appends wait for the brokers that consumers need |
 | [slow-servers](decisions/slow-servers.md) | A slow relay or store says so itself |
+| [crowded-stores](decisions/crowded-stores.md) | Each store gets the share of streams, workers and kept lanes that it can carry |
 | [load-steps](decisions/load-steps.md) | A new load gets its segments and grants at once |
 | [delivery-costs](decisions/delivery-costs.md) | A worker checks only the signatures that an event rests on, and keeps one copy |
 | [many-producers](decisions/many-producers.md) | The budget of batches grows for a crowd |

@@ -1,5 +1,7 @@
 # A slow relay or store says so itself
 
+**Replaced for stores,** which now [get a share](crowded-stores.md) by the same kind of measure.
+
 ## The problem
 
 In `slow-machines.toml`, acknowledgements had a p99 of 284 ms. Only silence counted against a store, or against a member's only relay, and one that is frozen for 75 ms in each 100 is never silent for long.

@@ -146,6 +146,8 @@ block that opened its stream, and a recovery then gave that block up. By reasoni
 
 ### Placing
 
+**Replaced in part:** a slow store now [gets a smaller share](crowded-stores.md), and neither rests nor sheds streams one by one.
+
 The load of a stream is its rate plus 1 MiB a second. Without the constant, relays that open before their traffic starts would all look free, and 14 of them would fall on six stores
 at random. The first rule moved a stream only if it was under two thirds of the gap between two stores. That left two heavy streams together beside two idle ones, so it is now three quarters.
 
