@@ -54,25 +54,18 @@ func (o *Order) considerHeir() {
 func (o *Order) leaveCrowding() {
 	var others []time.Duration
 	for _, p := range o.voters {
-		if o.isVoting(p) && !o.isLate(p) {
-			others = append(others, o.lagOf(p))
+		if p.id != o.self && o.isVoting(p) && !o.isLate(p) {
+			lag := o.latenessOf(p) // all that a broker of an earlier release says
+			if p.link != nil {
+				lag = max(lag, p.link.lag)
+			}
+			others = append(others, lag)
 		}
 	}
 	if o.succession.Crowding(o.delays(), o.lag.Mean(), others, o.ticker.worked, o.core.Leader() == o.self && !o.core.Complained()) {
 		o.cfg.Log.Info("resigning, since this machine is short of processors and others are not")
 		o.core.Complain()
 	}
-}
-
-// lagOf goes by lateness alone for a broker of an earlier release.
-func (o *Order) lagOf(p *peer) time.Duration {
-	switch {
-	case p.id == o.self:
-		return o.lag.Mean()
-	case p.link == nil:
-		return o.latenessOf(p)
-	}
-	return max(p.link.lag, o.latenessOf(p))
 }
 
 // takeHeir takes a peer's word that it resigns. Liars that pass the lead between them must wait twice as long each time.
