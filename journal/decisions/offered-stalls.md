@@ -42,7 +42,7 @@ A lane is late from half the stall age, and has a clock from then until it is on
 Sources cannot tell whether a handler is slow for a good reason. So the clock also runs back in two cases, neither of which f members can bring about:
 
 1. **Lateness is shared,** because over f members are behind and at most f keep up, or all are behind. That covers an outage of a database, and an overloaded group. It does not cover a member that is behind in twice the part of its lanes that an honest one is, a lane that is twice as late as an honest member's, or one that, like its worker's lanes together, gets under an eighth of the usual work while others work.
-2. **The lane has a backlog that is nobody's fault, and it or its worker gains.** It has one after it was withheld, shared lateness, or had no owner, and just after an outage. That lasts four times the lane's age then, and at least eight stall ages. If only its worker gains, [its clock runs at an eighth of the pace](../bugs/groups/hung-call-in-backlog.md), and the owner is asked for it without blame after four stall ages. Just after an outage, or in a group of one member, that holds only for a lane that stands still while its worker advances most of its late ones.
+2. **The lane has a backlog that is nobody's fault, and it or its worker gains.** It has one after it was withheld, shared lateness, or had no owner, and just after an outage. That lasts four times the lane's age then, and at least eight stall ages. If only its worker gains, [its clock runs at an eighth of the pace](../bugs/groups/hung-call-in-backlog.md), and the owner is asked for it without blame [once it has stood for four stall ages, or is about to stall](../bugs/groups/queued-for-one-review.md). Just after an outage, or in a group of one member, that holds only for a lane that stands still while its worker advances most of its late ones.
 
 ### Why three stall ages
 

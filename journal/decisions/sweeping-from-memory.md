@@ -44,7 +44,7 @@ So the first two, which I expected to be the cure, gained nothing until the disk
 
 Waiting made the case of damaged files far worse at first, at 0.17. Each lane found one bad chunk, and waited a second for the survey that told the sweep. Now one bad chunk gives up all the files, and the case drains at 3.2 to 4.3.
 
-Owners that were only a few events behind waited too, and `TestSilentLinksBetweenSiblingsStopDeliveriesForAboutASecond` then failed, with 1.7 s for 1.5. So an owner begins to wait only from 64 events behind. On a later build the test still failed, for another reason: a source that sent events again for a voucher had a share of 0.7 MB/s, while new events were as quick as ever. The moving average of what owners had earned was still coming out of the least leeway. It now does so only while new events are slow, and the test takes 1.37 s, where `5afbac15` took 1.39. That at first added 8 MiB/s whatever the link, and one seed of `TestAPowerLossOnSlowLinksCostsNoLane`, on links of 4 MiB/s, then lost a lane. So it adds no more than the server has lately carried. I did not trace why a fuller link cost that lane. On a later build its seed 9 moves two lanes for load, with or without these floors and the wait for the sweep.
+Owners that were only a few events behind waited too, and `TestSilentLinksBetweenSiblingsStopDeliveriesForAboutASecond` then failed, with 1.7 s for 1.5. So an owner begins to wait only from 64 events behind. On a later build the test still failed, for another reason: a source that sent events again for a voucher had a share of 0.7 MB/s, while new events were as quick as ever. The moving average of what owners had earned was still coming out of the least leeway. It now does so only while new events are slow, and the test takes 1.37 s, where `5afbac15` took 1.39. That at first added 8 MiB/s whatever the link, and one seed of `TestAPowerLossOnSlowLinksCostsNoLane`, on links of 4 MiB/s, then lost a lane. So it adds no more than the server has lately carried. I did not trace why a fuller link cost that lane. On a later build its seed 9 moves two lanes for load, with or without these floors and the wait for the sweep. That was [a fault of the judge](../bugs/groups/queued-for-one-review.md).
 
 On real processes, with four members of two stores on four crowded cores, at 8,000 events/s, the same backlog drained at 29,000/s against 21,000. Both were usual after 6 s. That is one run of each.
 

@@ -189,13 +189,14 @@ func (s *survey) judge(l *Lane) Verdict {
 	// A lane is queued if only its worker's others gain. Many go through a backlog lane by lane.
 	gains := inBacklog && s.gains(l)
 	queued := inBacklog && !gains && s.workerGains(l)
+	excused := queued && (s.AfterOutage || s.alone(l)) && !s.passedOver(l)
 	switch {
 	case l.Worker == 0:
 		return Verdict{Finding: Late}
 	case shared || l.Offer == Withheld:
 		s.noteBacklog(l)
 		c.Run -= s.Passed
-	case gains || queued && (s.AfterOutage || s.alone(l)) && !s.passedOver(l):
+	case gains || excused:
 		c.Run -= s.Passed
 	case queued || l.Offer == Doubtful:
 		c.Run += s.Passed / patience
@@ -218,12 +219,20 @@ func (s *survey) judge(l *Lane) Verdict {
 		v.Finding = Stalled
 	case over >= v.Grace: // a handoff is never called off, so it had the grace to catch up in
 		v.Finding, v.Grace = Stalled, 0
-	case c.Run >= s.StallAge/2 && queued && l.Offer == Offered && s.Now-l.WorkerSince >= patience*s.StallAge/2:
+	case queued && !excused && s.waitedLong(l):
 		v.Finding, v.Innocent = Queued, true
 	case c.Run >= s.StallAge/2:
 		v.Finding, v.Innocent = Slipping, v.Innocent || queued
 	}
 	return v
+}
+
+// waitedLong reports whether a queued lane has stood for half the patience, or is about to stall. Half a stall age on its
+// clock does not show that: a clock starts there, and runs while one source holds the lane up. When that one
+// sends again, the worker may gain a review before the lane does.
+func (s *survey) waitedLong(l *Lane) bool {
+	long, run := patience*s.StallAge/2, l.Clock.Run
+	return l.Offer == Offered && s.Now-l.WorkerSince >= long && (run >= s.StallAge || run >= s.StallAge/2 && s.standing(l) >= long)
 }
 
 // inherited reports whether a lane's worker got it from a colleague, with its clock already running.
