@@ -129,8 +129,9 @@ func openProducer(config producer.Config, failed func(), opened func(p *producer
 func (s *session) poll(failed func()) {
 	var ticker loop.Timer
 	ticker = loop.Every(s.client.Loop, cmp.Or(s.run.plan.pollEvery, pollEvery), func() {
-		if err := s.sendRows(); err != nil {
-			s.run.log.Info("producer failed", "name", s.name(), "error", err)
+		// A producer with no batch under way says why it has ended only when it is next given rows.
+		if s.err = s.sendRows(); s.err != nil {
+			s.run.log.Info("producer failed", "name", s.name(), "error", s.err)
 			ticker.Stop()
 			failed()
 		}
