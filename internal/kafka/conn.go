@@ -76,6 +76,7 @@ type call struct {
 	clientID string
 	sharedID bool   // that is its library's default
 	software string // its library's name, if that had been given
+	release  string // and its version
 }
 
 // turn is a request that awaits its answer. If that is nil, none is sent.
@@ -225,7 +226,7 @@ func (c *conn) readRequest(ctx context.Context, r io.Reader, key kmsg.Key, size 
 		return turn{}, fmt.Errorf("%w: Kafka has no API %d", errProtocol, key)
 	}
 	request.SetVersion(b.Int16())
-	t, call := turn{correlation: b.Int32()}, call{conn: c, software: c.givenName}
+	t, call := turn{correlation: b.Int32()}, call{conn: c, software: c.givenName, release: c.givenVersion}
 	if id := b.NullableString(); id != nil {
 		call.clientID = *id
 	}

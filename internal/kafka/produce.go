@@ -325,7 +325,7 @@ func (c *conn) noteSoftware(q *kmsg.ApiVersionsRequest, body []byte) {
 
 // isLibrdkafka allows for its bindings, which give their own names, and put its own in their versions.
 func (c call) isLibrdkafka() bool {
-	return strings.Contains(c.software+c.givenVersion, "rdkafka") || strings.HasPrefix(c.software, "confluent-kafka")
+	return strings.Contains(c.software+c.release, "rdkafka") || strings.HasPrefix(c.software, "confluent-kafka")
 }
 
 // mayBeSarama allows for one that is set to give no name.
