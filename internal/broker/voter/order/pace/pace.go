@@ -20,7 +20,7 @@ type Pace struct {
 func (p *Pace) Restart(now time.Duration, c Conditions, brake time.Duration) {
 	p.before, p.since, p.Schedule = p.since, now, c.schedule()
 	// The backlog dips whenever execution gets through a batch, so the brake is let off by degrees.
-	p.braked = max(brake, min(p.braked*15/16, (p.braked+maxBrake)/2))
+	p.braked = max(brake, min(p.braked*7/8, (p.braked+maxBrake)/2))
 	p.Vote = max(p.Vote, p.braked)
 }
 
