@@ -10,6 +10,7 @@ One machine cannot carry 400,000 events/s, and at the rates that it can carry, f
 2. Which length of [beat](beats.md), and how much patience, give the best tail and cost at the full load? Do `late.toml` and `worst.toml` now hold, with the quicker sweep and the debts for trickling sources?
 3. Does delivery now level off on the worst day, with homes that leave slow stores and spools that keep their room? Why do workers lose their connections to sources? Stores get 8 cores for this, since the machines' tunnel takes 2.5.
 4. The third cluster had the beat slower than `00f8e015`. Does a beat of 8 or 12 ms mend that, and at what cost? Do `late.toml` and `brief-day.toml` hold a second time?
+5. Does `everything.toml` keep its promises across four sites, with a real partition and loss of power?
 
 Each figure is one run. "Stolen" is the cores that all hosts lost to other tenants.
 
