@@ -51,3 +51,30 @@ Agreement took 24 to 29 ms wherever the leader had changed, and 9 to 14 elsewher
 2. **The spools lost their room.** From 50 s, gathering fell away and disks filled. Delivery fell to between 100,000 and 200,000 a second, while appends went on at 450,000. That is a fault of ours, since overload must level off.
 
 I tried to bring about the slow settling in the simulator, with two liars, two members on narrow links and a backlog of 10 s. It drained in 7 or 8 s in each of two seeds. That did not change when a worker that was held up tried all its spares at once, or when it gave rationed sources no more time. So I kept neither.
+
+## The third and fourth clusters: catching up holds, and the beat is no quicker
+
+They ran `cec483fd` and `dbca7a77`. Those have [swept events that push others out of a full spool](sweeping-from-memory.md) and [smaller shares for slow stores](crowded-stores.md). Stores had 8 cores and not 6, and the hosts were quieter. So these runs cannot say which of the four ended the collapse.
+
+| Run | Third, with 86 to 97 cores stolen | Fourth, with 43 and 47 |
+|---|---|---|
+| `late.toml` | Usual after 9 s, at up to 1,600,000/s. Acknowledgements' p99 was 131 | 10 s, 1,400,000/s and 127 |
+| `brief-day.toml` | Usual after 7 s, and it passed. The steady p99 was 129 | 8 s and 182. **It failed,** since two lanes were lost for stalling, 5 and 7 s after the outage |
+| `worst.toml` | Usual 14, 16 and 21 s after the rush, the freeze and the kill, with a usual p99 of 202. **It failed:** four lanes were lost for stalling, and rogues' lanes were late until 13 s after the freeze | Not run |
+
+All events were delivered. On the worst day, appends drained at 500,000 to 700,000 a second. Relays that sent 30,000 events a second to seven members had their links full up to nine tenths of the time, and honest voters waited 150 to 400 ms for payloads. So the relays' links are probably the limit now. The lost lanes are not traced, since the records lack sources' debts and lanes' clocks.
+
+I had suspected that busy homes fell silent, and that workers left them needlessly. A build that noted each cause showed no more ended connections than the freeze and the kill account for.
+
+| Healthy run | Beat | p50 / p99 | Servers' cores | Stolen |
+|---|---|---|---|---|
+| Third | 16 ms, as built | 76 / 132, 76 / 142 | 51, 54 | 96, 116 |
+| | `00f8e015` | 56 / 122 | 64 | 117 |
+| | 16 ms, over two topics | 86 / 177 | 56 | 134 |
+| Fourth | 16 ms, as built | 60 / 100, 58 / 86 | 57, 55 | 52, 36 |
+| | 12 ms | 58 / 115 | 67 | 62 |
+| | 8 ms | 49 / 75 | 75 | 48 |
+| | 6 to 8 ms | 65 / 105, 60 / 90 | 73, 75 | 65, 59 |
+| | `00f8e015` | 51 / 79, 55 / 104 | 75, 74 | 57, 59 |
+
+At this size the beat saves a fifth to a quarter of the servers' cores, and adds 6 to 20 ms to the median. A shorter one gives back the saving, and shortened the tail in only one run of four. So the length stays. At every length an event waited 15 to 18 ms between its sync and its block on the fourth cluster, where the beat should have left almost none. A block needs five members' stores for each stream, so that wait is probably for the fifth. It is the largest stage, and the next to work on.
