@@ -2,25 +2,36 @@
 
 ## Since the sixth release
 
-Each figure at the full load is one run of `3f64eb58` on crowded machines, so none has yet held in two runs of two. [The spool's page](decisions/spool.md) has them all.
+Figures at the full load are from crowded machines. [Their page](decisions/seventh-at-full-size.md) has every run.
 
 | Goal | Result |
 |---|---|
 | **Speed** | |
-| A p99 of 40 ms at 400,000/s; 100 beside two liars | Missed: 105, where `00f8e015` had 86 with fewer cores stolen; 113 |
-| Half of `00f8e015`'s cost | Missed: it is the same |
+| A p99 of 40 ms at 400,000/s, or 60% of `00f8e015`'s; 100 beside two liars | Missed: 100, 86, 132 and 142, against 79, 104 and 122; 129 and 182 |
+| Half of `00f8e015`'s cost | Missed: 84% at 100,000/s, 71% with stores, and 75 to 82% of servers' cores at the full load |
+| 400,000/s on one machine | Missed: it falls behind. 300,000/s had a p99 of 435 |
+| A voter with two cores keeps up | Missed: one with 2.6 did not |
+| `four-sites.toml` at 85 / 115 | Missed: a median of 109 to 115, on a crowded host |
 | Over twice any BFT peer | Not measured |
 | **Catching up** | |
-| `late.toml` level in 10 s, with acknowledgements' p99 under 500 ms | Missed: 10.8 s, and usual after 14. Met: 212 |
-| `brief-day.toml` usual 10 s after the outage | Met once: 9 s |
-| `worst.toml` passes, and is usual within 20 s of each upset | Missed: 6 lanes lost, and 17, 13 and 21 s |
-| `everything.toml` across four sites | Not measured |
-| Two members' hostile workers delay no event by over three stall ages | Met in the model: 2.8, with no backlog. After an outage or beside a wide flood, they keep lanes late for minutes |
-| Ten times the spool's memory drains at three times the load | Met in simulation: 5, and 3.8 after every server is killed |
-| A late event costs at most 1.5 times a fresh one | Met once, at a low rate: 1.2, and 1.3 if it is swept |
-| At twice capacity, delivery stays above 90% of its peak | Met in simulation, and on one machine. Missed at full size beside liars, once disks filled |
-| No worse than `00f8e015` in `BenchmarkLateGroup` and `TestOverloadPasses` | Better on narrow links. Missed on wide ones, with 59 to 122 ms against 54, and in `PowerLoss`, with 10.4 to 12.8 s against 10.5 |
-| **Age, crowds, groups over several topics, and Kafka's transactions** | Not begun |
+| `late.toml` level in 10 s, with acknowledgements' p99 under 500 ms | Met twice, with stores of 8 cores: 9 and 10 s; 131 and 127. An earlier build took 19 s, with stores of 6 |
+| `brief-day.toml` usual 10 s after the outage, with no lane lost | Met once of twice: 7 and 8 s, but the second lost two lanes |
+| `worst.toml` passes, and is usual within 20 s of each upset | Missed: 4 lanes lost, and 14, 16 and 21 s. An earlier build collapsed |
+| `everything.toml` across four sites | Missed: it collapsed |
+| Two members' hostile workers delay no event by over three stall ages | Met in the model, with no backlog |
+| Ten times the spool's memory drains at three times the load | Met in simulation: 6, and 3.8 after every server is killed |
+| A late event costs at most 1.5 times a fresh one | Met once, at a low rate: 1.2 to 1.3 |
+| At twice capacity, delivery stays above 90% of its peak | Met on one machine and in simulation. Missed in both collapses |
+| No worse than `00f8e015` in `BenchmarkLateGroup` and `TestOverloadPasses` | Missed in part: better on narrow links, but 59 to 122 ms against 54 on wide ones. `PowerLoss` takes 10.4 to 12.8 s against 10.5 |
+| **[Age](decisions/age.md)** | |
+| The p99 with a day's and a week's chapters within a fifth | Met for a day, and missed for a week, on three crowded cores |
+| A start with a week's in 10 s, with under 1 GiB more | Met in two runs of three: 7, 7 and 11 s; 0.4 GB |
+| [A replay](decisions/replays.md) at half of the disks' pace | Met in simulation. Missed on real processes with 4,096 lanes |
+| The p99 beside a replay rises by at most a quarter | Not measured |
+| `topic cut` and Kafka's look-up by time under 1 s | Met: 0.3 s. Missed |
+| **Several topics** | |
+| The main job over two topics costs at most a tenth more | Borderline: 16, 9 and 7% more on one machine, and 6 to 11% at the full load |
+| **Crowds, and Kafka's transactions** | Not begun |
 
 ## The fifth release's
 

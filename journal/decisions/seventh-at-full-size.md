@@ -78,3 +78,19 @@ I had suspected that busy homes fell silent, and that workers left them needless
 | | `00f8e015` | 51 / 79, 55 / 104 | 75, 74 | 57, 59 |
 
 At this size the beat saves a fifth to a quarter of the servers' cores, and adds 6 to 20 ms to the median. A shorter one gives back the saving, and shortened the tail in only one run of four. So the length stays. At every length an event waited 15 to 18 ms between its sync and its block on the fourth cluster, where the beat should have left almost none. A block needs five members' stores for each stream, so that wait is probably for the fifth. It is the largest stage, and the next to work on.
+
+## The fifth cluster: the worst day across sites collapses
+
+It ran `e6c0a3ea` once through `everything.toml`, with the lab's own delays of 20 to 65 ms between four sites. The partition and the loss of power were real. Other tenants took 146 cores.
+
+**It failed.** Of 64 million events, 58 million were acknowledged and 38 million delivered, and healthy workers lost 593 lanes. No promise of safety was seen to break, but the lab could not read the backlog in time, so **whether any event was lost was not judged.** Nor was it in the second cluster's collapse.
+
+One honest voter's host lost 5.4 of its 8 cores. That voter fell behind at once, and its member served no worker throughout. So a voter with under three cores does not keep up, and beside the two liars, three members were faulty. Two more had stores that lost 2.6 to 4.5 cores.
+
+| Seconds | Delivered a second |
+|---|---|
+| 10 to 60 | 300,000 to 725,000 |
+| 60 to 95 | 140,000 to 440,000, as those two members fell away |
+| From 105 | Under 100,000. Stores' disks were full from 118 s |
+
+So delivery still decays under a lasting overload, though later than in the second cluster. Appends go on while it does, and fill the disks. Next, appends should give way to a group that is late as a whole and losing ground, long before disks are short, in a way that no stopped or hostile group can bring about.
