@@ -1,10 +1,81 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges [the 177 promises](promises.md) on real processes: 15 wholly, 136 in part, and 26 not at all. [Its last runs](#the-last-runs) were 21 of the 31, after the last fixes. Twenty held, among them the nine that had broken before, but `readers` broke P36. The runs on full disks may stop where sends are held, before any disk is full. It plays one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
+[The audit](../docs/testing.md#the-audit) judges [the 177 promises](promises.md) on real processes: 15 wholly, 136 in part, and 26 not at all. [Its last runs](#the-last-runs) were 29 of the 32, and all held, among them `readers`, which had broken P36 before. The runs on full disks may stop where sends are held, before any disk is full. It plays one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
 
 **A promise that one of [the known issues](../docs/known-issues.md) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
 
 ## The last runs
+
+### With several topics, the beat and replays
+
+A model that did not write the code ran 29 of the 32 runs at 2f3a0309, once each, with the default seeds and rates, and `readers` with a second seed. **All 30 held.** A few ran side by side on 32 cores that had no other work. The load average was 35 to 64 as runs ended, where the aim was under 45.
+
+| Run | Seed | Seconds | Result | Had nothing to judge |
+|---|---|---|---|---|
+| `keys` | 1 | 72 | held |  |
+| `upgrade` | 2 | 26 | held | `no-quorum-no-write`, `only-liars-accused` |
+| `recovery` | 3 | 53 | held | `only-liars-accused` |
+| `kafka` | 4 | 53 | held | `only-liars-accused` |
+| `outages` | 5 | 115 | held | `only-liars-accused` |
+| `readers` | 6 | 40 | held | `only-liars-accused` |
+| `commands` | 7 | 83 | held |  |
+| `readers` | 7 | 53 | held |  |
+| `kcat` | 8 | 105 | held | `catch-up-first` |
+| `voters` | 9 | 74 | held |  |
+| `split` | 10 | 37 | held |  |
+| `loss` | 11 | 61 | held | `only-liars-accused` |
+| `retention` | 12 | 58 | held | `only-liars-accused` |
+| `full-disks` | 13 | 58 | held |  |
+| `stores` | 14 | 69 | held |  |
+| `no-stores` | 15 | 62 | held |  |
+| `siblings` | 16 | 73 | held |  |
+| `backups` | 17 | 78 | held | `no-quorum-no-write`, `only-liars-accused` |
+| `results` | 18 | 85 | held | `only-liars-accused` |
+| `closing` | 19 | 62 | held | `only-liars-accused` |
+| `archives` | 20 | 86 | held | `only-liars-accused` |
+| `sites` | 21 | 79 | held | `only-liars-accused` |
+| `members` | 23 | 41 | held | `catch-up-first` |
+| `relays` | 24 | 95 | held | `no-quorum-no-write` |
+| `return` | 25 | 70 | held | `catch-up-first` |
+| `recoveries` | 26 | 78 | held |  |
+| `rot` | 27 | 46 | held | `no-quorum-no-write`, `refused-is-final`, `catch-up-first` |
+| `gateway` | 28 | 53 | held | `only-liars-accused` |
+| `spools` | 31 | 89 | held | `only-liars-accused` |
+| `matching` | 32 | 50 | held | `only-liars-accused` |
+
+`fewest-moves` held in `readers` with seed 6, which broke it last time, and with seed 7. A seed does not fix the timing of real processes, so two runs do not show that P36 always holds, and the known issues still list needless moves.
+
+[The outside checker](#the-outside-checker) played three rounds of a minute at the same commit, and all held. Its observer polls ledgers with `Position` and `After`, and no check was changed.
+
+| Seed | Cluster | Faults |
+|---|---|---|
+| 81001 | 32 lanes, and some members with stores | Power cuts, outages, cut links, damaged disks, two members away, and clients that die or freeze |
+| 81002 | Stores at every member, and an admin's changes | Killed leaders, outages, storms of restarts, and clients that die or freeze |
+| 81003 | Stores, standalone relays, and a group of two topics | Power cuts, freezes, cut links, outages, a recovery, and clients that die or freeze |
+
+The simulator's 200 fresh seeds from 9100000 held too.
+
+These promises are new since the last check, and [the list](promises.md) has no rows for them yet.
+
+| Promise | What was tried | Result |
+|---|---|---|
+| A group of several topics has one owner for each lane and epoch, and gets the lane's events in the order of their blocks | `matching`. In round 81003, each of 99 epochs had to get an unbroken slice of its lane's merged order, with 15,745 events in all | held |
+| Kafka consumers subscribe to such a group's topics, or by a pattern | Nothing | not judged |
+| A steady event waits once for the beat, and no f members can lengthen it | Every run used the beat, but none timed it | not judged |
+| A reader of at least 16 lanes from far back gets a replay, within set limits | Round 81001 read 32 lanes from their start, and got the right events. Nothing showed whether a replay served them | not judged |
+| A recovery that may lose blocks pauses retention until a vote | After a recovery from backups, 1,500 events with an age of 8 s stayed for 30 s and through a kill of every broker. Retention went on within a second of the vote | held, but archives were not tried |
+| `status` names a killed relay until it is back or retired | `status --check` failed and named it after 40 s, and after a kill of every broker. It passed after `relay retire` | held, but a cut-off relay, `doctor` and the console were not tried |
+| A long history does not slow a cluster or its start | Nothing | not judged |
+| A deleted topic's place is freed, and its id and name are never used again | A cluster with 256 topics forgot a private and a public one under live, idle and frozen producers, while a broker was down. Backups from before and after passed `inspect`, restored brokers, and recovered the cluster with every live topic's events. No disk or backup had a private event in the clear | held |
+
+The last case also ran at db107874 without stores. There the forgotten name was refused, old proofs still held, and a recovery from an earlier backup brought both topics back. It found one fault, which 00f8e015 has too: [a deleted topic's producer can be told that it was idle](bugs/clients/deletion-called-idleness.md).
+
+**What was not judged.** There was no time for `far-voters`, `buckets` and `bursts`. Every run had a light load, so nothing here speaks of overload or of speed. The outside checker has no liars, and the audit cuts no power, so no real process met both at once. Commits after 2f3a0309 were not run, and e6c0a3ea among them changes the brake on appends.
+
+The checker also read two changes to tests:
+
+- **[The simulator's outbox](bugs/testing/idle-producers-end-unseen.md) is as strict.** `loss-is-told` still demands `ErrHistoryLost` of the same session, and now also sees an error that the producer gives when it is handed a row.
+- **The three Kafka scripts of aa28fe5d are as strict, or stricter.** Each still demands the refusal, and now its reason too. `kafka.txtar` also demands that kcat fails.
 
 ### After the fixes
 
