@@ -24,7 +24,7 @@ Figures at the full load are from crowded machines. [Their page](decisions/seven
 | At twice capacity, delivery stays above 90% of its peak | Met on one machine and in simulation. Missed in both collapses |
 | No worse than `00f8e015` in `BenchmarkLateGroup` and `TestOverloadPasses` | Missed in part: better on narrow links, but 59 to 122 ms against 54 on wide ones. `PowerLoss` takes 10.4 to 12.8 s against 10.5 |
 | **[Age](decisions/age.md)** | |
-| The p99 with a day's and a week's chapters within a fifth | Met for a day, and missed for a week, on three crowded cores |
+| The p99 with a day's and a week's chapters within a fifth | Met once for a day: 46 against 48. Missed for a week, on three crowded cores |
 | A start with a week's in 10 s, with under 1 GiB more | Met in two runs of three: 7, 7 and 11 s; 0.4 GB |
 | [A replay](decisions/replays.md) at half of the disks' pace | Met in simulation. Missed on real processes with 4,096 lanes |
 | The p99 beside a replay rises by at most a quarter | Not measured |

@@ -92,3 +92,7 @@ A wrong guess: the 6% of a voter that `Lacked` took in an overloaded run was tho
 - Each checkpoint lists every segment, in about 8 bytes.
 
 `TestNoRegularWorkGrowsWithHistory` calls every method of a folder that takes no argument, and those that loops call with some. It counts the chapters looked at, the bytes allocated and the files opened, for 200 and for 2,400 chapters.
+
+## At the scenario's own size
+
+`aged.toml --duration 15s` ran once each way with `5f2b151f`, on 32 idle cores. With a day's chapters, the p50 and p99 were 25 and 46 ms, at 309 µs an event. With none they were 28 and 48, at 313. Writing the past took 73 s, and the lab took about 70 s more to end after its report. On another machine, three runs with a day's chapters were cut off at a limit of 150 s, and three with none had a p99 of 36 to 38.

@@ -88,3 +88,5 @@ The beat's timing failed a test of six relays after an outage, which the commit 
 `TestTheBeatShortensOnceEventsCostMoreThanTheirBatches` became `TestTheLengthFollowsItsAudienceAndShortensWithTheLoad`, and `TestNoTwoMembersCanLengthenTheOthersBeat` moved beside it. The producer's tests of the beat now load five members, since one cannot lengthen it.
 
 A result now comes before the next batch unless syncs take 4 ms, so the tests of shared proofs use that, and allow the first and last results to go alone.
+
+The earlier forms are in the history as `a19ab354`. The one that first ran at full size, with its switches, is `ca236512`.
