@@ -40,10 +40,10 @@ type beat struct {
 
 // step is how one producer keeps to the beat.
 type step struct {
-	seat    int           // which gives its turn
-	heard   time.Time     // when it last sent a batch that was meant to
-	onTime  time.Time     // when it last sent one that did, unless one has been late since
-	counted time.Duration // the last beat for which it is not missing
+	seat     int       // which gives its turn
+	heard    time.Time // when it last sent a batch that was meant to
+	standing tempo.Standing
+	counted  time.Duration // the last beat for which it is not missing
 }
 
 // every is the time between one producer's turns.
@@ -63,7 +63,7 @@ func (b *beat) due() time.Time {
 // awaits reports whether the current beat's bundle should wait for a producer.
 func (b *beat) awaits(s *step) bool {
 	at := b.At(b.current)
-	return s.counted != b.current && at.Sub(s.onTime) < steadyFor*b.every() && b.until(s, at.Add(-1)) == 1
+	return s.counted != b.current && s.standing.Good() && at.Sub(s.heard) < steadyFor*b.every() && b.until(s, at.Add(-1)) == 1
 }
 
 // turnBeat begins to gather a beat's batches, if it is time to. One that is a little early counts.
@@ -84,15 +84,13 @@ func (r *Relay) turnBeat(now time.Time) {
 func (r *Relay) noteSteady(s *step, arrived time.Time, weight float64) {
 	b := &r.beat
 	r.turnBeat(r.loop.Now())
-	if s.heard, b.weight = arrived, b.weight+weight; s.counted == b.current {
-		return
-	}
 	if b.awaits(s) {
 		b.missing--
 	}
-	if s.counted, s.onTime = b.current, arrived; arrived.After(b.due()) {
-		s.onTime = time.Time{}
+	if s.counted != b.current {
+		s.standing.Note(!arrived.After(b.due()))
 	}
+	s.counted, s.heard, b.weight = b.current, arrived, b.weight+weight
 }
 
 // wait returns how long a small bundle is held, given when the last one went and the gap for those that are off the beat.

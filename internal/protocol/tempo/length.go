@@ -13,7 +13,7 @@ const (
 	// Shortest and Longest bound the length of a beat.
 	Shortest, Longest = 4 * time.Millisecond, 48 * time.Millisecond
 	// An event, a batch, a bundle and a worker's frames each cost the cluster about as much as so many bytes of payload.
-	eventCost, batchCost, bundleCost, workerCost = 512, 12 << 10, 80 << 10, 16 << 10
+	eventCost, batchCost, bundleCost, workerCost = 512, 12 << 10, 128 << 10, 16 << 10
 	// beatOfOneWorker is the length that is worth waiting to save workerCost.
 	beatOfOneWorker = 2 * time.Millisecond
 	// Any more producers or workers than these take turns at beats, so a longer one would save nothing of theirs.

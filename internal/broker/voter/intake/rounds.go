@@ -29,19 +29,19 @@ type marks struct {
 	unsynced []mark
 	synced   time.Duration // the last beat that is
 	onTime   time.Duration // the last that was in time for its report, or would have been had that waited
+	standing tempo.Standing
 	// Its relay last said that so many producers keep to the beat.
 	producers uint32
 	marked    time.Time
 }
 
 // rounds holds a beat's bundles back from reports until all are synced, so that one block orders them. It waits only for streams
-// that were on time at the last beat, and only for a part of the beat after the first honest member's came.
+// in good standing, and only for a part of the beat after the first honest member's came.
 type rounds struct {
 	cfg     *Config
 	streams *streams
 	alarm   *loop.Alarm
 	beat    time.Duration // the last that was reported on
-	closed  time.Time     // when
 	again   bool          // it may be reported on once more, when its late bundles are in
 	held    time.Time     // since when something has been held back, or zero
 	// The last beat's bundles, and the next's, are late after these times. Each is zero until enough members' have come.
@@ -67,6 +67,13 @@ func (m *marks) note(head *wire.ToIntake, number uint64, beat tempo.Beat, now ti
 	named := min(beat.Last(beat.At(time.Duration(head.Beat))), beat.Last(now.Add(beat.Length/4)))
 	m.unsynced = append(m.unsynced[max(len(m.unsynced)+1-maxMarks, 0):], mark{named, number + 1})
 	m.producers, m.marked = head.Producers, now
+}
+
+func (m *marks) noteOnTime(beat time.Duration) {
+	if m.onTime != beat {
+		m.onTime = beat
+		m.standing.Note(true)
+	}
 }
 
 // advance reports whether another of the stream's beats is synced.
@@ -112,7 +119,7 @@ func (rs *rounds) review() {
 	}
 	switch rs.held = (time.Time{}); {
 	case t.next != 0:
-		rs.close(t.next, now)
+		rs.close(t.next)
 	case rs.again && t.straggled && !t.straggling:
 		rs.again = false
 		rs.streams.holdFor(rs.beat)
@@ -141,14 +148,14 @@ func (rs *rounds) tally(now time.Time, length time.Duration) (t tally) {
 		m := &s.marks
 		if s.advance() && m.synced == rs.beat {
 			if t.straggled = true; rs.lastDue.IsZero() || now.Before(rs.lastDue) {
-				m.onTime = rs.beat
+				m.noteOnTime(rs.beat)
 			}
 		}
 		t.straggling = t.straggling || len(m.unsynced) > 0 && m.unsynced[0].beat == rs.beat
 		if now.Sub(m.marked) < 3*length {
 			sending = with(sending, s.Member)
 		}
-		awaited := m.onTime == rs.beat && m.producers > 0 && now.Sub(rs.closed) < 2*length
+		awaited := m.standing.Good() && m.producers > 0 && now.Sub(m.marked) < 3*length
 		switch {
 		case m.synced > rs.beat:
 			t.atNext, anyAt = with(t.atNext, s.Member), max(anyAt, m.synced)
@@ -176,13 +183,17 @@ func with(members []wire.MemberID, member wire.MemberID) []wire.MemberID {
 	return append(members, member)
 }
 
-func (rs *rounds) close(beat time.Duration, now time.Time) {
+func (rs *rounds) close(beat time.Duration) {
 	for _, s := range rs.streams.open {
-		if s.marks.synced >= beat {
-			s.marks.onTime = beat
+		m := &s.marks
+		if m.onTime != rs.beat {
+			m.standing.Note(false)
+		}
+		if m.synced >= beat {
+			m.noteOnTime(beat)
 		}
 	}
-	rs.beat, rs.closed, rs.again, rs.lastDue, rs.nextDue = beat, now, true, rs.nextDue, time.Time{}
+	rs.beat, rs.again, rs.lastDue, rs.nextDue = beat, true, rs.nextDue, time.Time{}
 	rs.streams.holdFor(beat)
 }
 
