@@ -130,6 +130,12 @@ func (b *broker) hearClock(clock time.Duration, arrived time.Time) {
 	b.zero = zero
 }
 
+// ownBeat is about the length that the beat would have if all members' relays were like this one. A lone producer has nobody to wait for.
+func (r *Relay) ownBeat(producers int, weight float64) time.Duration {
+	members := float64(r.Client.Trust.Cluster().Roster().Size())
+	return tempo.Length(tempo.Load{Producers: members * float64(max(producers-1, 0)), Relays: 1, Weight: members * weight})
+}
+
 // followBeat takes the length that most brokers give, and the median of their clocks.
 func (r *Relay) followBeat(length time.Duration) {
 	b, now := &r.beat, r.loop.Now()
@@ -151,7 +157,7 @@ func (r *Relay) followBeat(length time.Duration) {
 	// A member cannot lengthen the cluster's beat, so one with far more producers than the rest gives them turns. Guests do not
 	// count, and nor do a sibling's producers, or they would lose by it what they came for.
 	hosted := quorum.Count(r.host.producers, steady)
-	own := tempo.Length(tempo.Load{Producers: float64(min(hosted, cmp.Or(r.others.even, hosted))), Relays: 1, Weight: b.rate.Mean})
+	own := r.ownBeat(min(hosted, cmp.Or(r.others.even, hosted)), b.rate.Mean)
 	b.weight, b.Length = 0, tempo.Bounded(length)
 	b.turns = int(max(own/b.Length, (min(r.paces.Batches, credit.SlowestPace)+b.Length-1)/b.Length, 1))
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
-	"github.com/tallyway/tallylog/internal/protocol/tempo"
 )
 
 // Participants have no relay, so they are guests everywhere. Any number may be hostile, so
@@ -46,7 +45,7 @@ func (r *Relay) crowdBatches(c *identity.Cluster) float64 {
 		part *= (1 - embeddedPart) / float64(r.streams-1)
 	}
 	own := len(r.host.producers)
-	return max(part/2, part-float64(own)/max(tempo.Length(tempo.Load{Producers: float64(own), Relays: 1}), r.beat.Length).Seconds())
+	return max(part/2, part-float64(own)/max(r.ownBeat(own, 0), r.beat.Length).Seconds())
 }
 
 // scaleCrowd takes in the participants' present allowances, and what they have sent.

@@ -17,10 +17,13 @@ import (
 )
 
 // steadyBeat is the length that steadySite calls for at steadyRate.
-const steadyBeat, steadyRate = 20 * time.Millisecond, 3000
+const steadyBeat, steadyRate = 20 * time.Millisecond, 5000
 
 func steadySite(stores int) site {
-	return site{characters: slices.Repeat([]character{sound}, 7), stores: stores, relays: 1, lanes: 64, producers: 21, workers: 28, eventBytes: 64, roundTrip: 400 * time.Microsecond}
+	return site{
+		characters: slices.Repeat([]character{sound}, 7), stores: stores, relays: 1, lanes: 64, producers: 21, workers: 28, eventBytes: 64,
+		roundTrip: 400 * time.Microsecond, pollEvery: time.Millisecond,
+	}
 }
 
 // The last two members are the ones that try.

@@ -37,6 +37,7 @@ type site struct {
 	spoolBytes         int64  // if not the default
 	retention          uint64 // if not ample
 	roundTrip          time.Duration
+	pollEvery          time.Duration // at which producers take what is offered, if not the usual
 	// betweenMembers is added to the round trip, so that only a member's own machines are close.
 	betweenMembers time.Duration
 	// lateAfter is the longest that an event takes, from its offer to its handler, while all is normal.
@@ -108,6 +109,7 @@ func (l *load) build() {
 		rules: identity.NewestRules, characters: l.characters, lies: l.site.lies, honestFor: time.Hour, storm: time.Hour,
 		latency: simhost.Delay{Min: l.roundTrip / 2, Max: l.roundTrip/2 + 200*time.Microsecond}, scheduling: r.Scheduling, work: r.Work,
 		syncTime: time.Millisecond, lanes: l.lanes, retention: cmp.Or(l.retention, ampleRetention), rowsAtOnce: 1, sizeBits: 1, spoolBytes: l.spoolBytes,
+		pollEvery: l.pollEvery,
 	}
 	r.upgrade, r.registers = &upgrade{run: r, done: true}, &registers{run: r}
 	r.buildServers(identitytest.New(members, 0, func(c *wire.Cluster) {
