@@ -54,10 +54,12 @@ var rungs = []time.Duration{Shortest, 6 * ms, 8 * ms, 12 * ms, 16 * ms, 20 * ms,
 // Wish returns the length to ask for, given the one in force and the one that is needed. It keeps the first while that is
 // near, since each change puts everyone out of step for a few beats.
 func Wish(present, needed time.Duration) time.Duration {
-	if slices.Contains(rungs, present) && (needed-present).Abs() <= present/5 {
+	off := func(length time.Duration) time.Duration { return (length - needed).Abs() }
+	nearest := slices.MinFunc(rungs, func(a, b time.Duration) int { return cmp.Compare(off(a), off(b)) })
+	if slices.Contains(rungs, present) && off(present) <= off(nearest)+present/8 {
 		return present
 	}
-	return slices.MinFunc(rungs, func(a, b time.Duration) int { return cmp.Compare((a - needed).Abs(), (b - needed).Abs()) })
+	return nearest
 }
 
 // Bounded returns a length that someone else has given, within the bounds.

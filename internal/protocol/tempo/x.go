@@ -19,5 +19,5 @@ func X(name string, otherwise float64) float64 {
 
 // The switches.
 var (
-	XBeat, XRelay, XBroker, XLeader, XHalf = X("beat", 0), X("relay", 0.2), X("broker", 0.33), X("leader", 0.2), X("half", 1)
+	XBeat, XRelay, XBroker, XLeader, XHalf = X("beat", 0), X("relay", 0.3), X("broker", 0.4), X("leader", 0.2), X("half", 1)
 )

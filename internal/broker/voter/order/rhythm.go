@@ -86,7 +86,7 @@ func (o *Order) cued(paced func() bool) bool {
 	case pace.OnBeat:
 		return o.reached(o.pace.Vote)
 	case pace.OffBeat:
-		return tempo.XHalf > 0 && o.pool.HasBundles(o.state) && o.reached(o.pace.Vote)
+		return tempo.XHalf > 0 && o.reached(o.pace.Propose) && o.pool.HasBundles(o.state)
 	case pace.Free:
 		return paced()
 	}

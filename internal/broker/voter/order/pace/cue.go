@@ -18,7 +18,7 @@ const (
 	Wait
 	// OnBeat calls for the beat's block.
 	OnBeat
-	// OffBeat allows a block midway between two beats' if it orders bundles: those that missed the beat, and those of callers who wait for each result.
+	// OffBeat allows one block between two beats', if the Schedule does and it orders bundles: those that missed the beat, and those of callers who wait for each result.
 	OffBeat
 )
 
@@ -60,8 +60,6 @@ func (c *Cue) Turn(now, length, beat time.Duration, short func() (streams []wire
 		}
 	case c.beat == 0 || since >= length*3/2:
 		c.turn = Free
-	case c.spare && since < length/2:
-		c.turn, wait = Wait, length/2-since
 	case c.spare && since < length*3/4:
 		c.turn, wait = OffBeat, length*3/2-since
 	default:

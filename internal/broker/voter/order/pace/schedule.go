@@ -91,8 +91,8 @@ func (c Conditions) Shortage() time.Duration {
 // schedule sets the pace of blocks. Followers allow only for the least gap, so it stays within what they accept of any leader.
 func (c Conditions) schedule() Schedule {
 	gap := min(max(c.Shortage(), c.Least()), max(c.Least(), MinGap)+c.Explained*3/2)
-	if c.Beat > 0 { // the Cue times proposals, and only the report off the beat goes by the schedule
-		gap = max(c.Beat/2, c.hasten(MinGap))
+	if c.Beat > 0 { // the Cue times the beat's block, and this one that is off the beat
+		gap = max(c.Beat/2, c.hasten(MinGap), c.Shortage())
 	}
 	s := Schedule{Report: max(gap-c.Lead-reportMargin, 0), Vote: c.hasten(voteGap), Propose: gap}
 	if c.Distance > FarApart {
