@@ -80,7 +80,7 @@ func (r *Relay) tellToWait(p *producerConn, wait time.Duration) {
 	if p.sendersAhead > promptProducers { // only the first few search for a better relay, and the rest move up if those find one
 		m.Slowness = min(m.Slowness, uint32(stall.Slow-1))
 	}
-	m.Beat, m.NextBeat = int64(r.beat.every), int64(r.beat.until(r.loop.Now()))
+	m.Beat, m.NextBeat = int64(r.beat.every()), int64(r.beat.until(&p.step, r.loop.Now()))
 	if p.member.own {
 		m.Wait, m.MoveTo, p.moveTo = int64(wait), p.moveTo, nil
 		stage := r.Client.Trust.Cluster().Stage()

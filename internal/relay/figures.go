@@ -69,7 +69,7 @@ func (r *Relay) showControls() {
 	m.Usage(measure.Window, "stream").Mark(now, s != nil && s.full())
 	m.Usage(measure.Link, "brokers").Mark(now, backedUp)
 	if s != nil {
-		m.Show(batchPaceGauge, max(r.paces.Batches, r.beat.every).Seconds())
+		m.Show(batchPaceGauge, max(r.paces.Batches, r.beat.every()).Seconds())
 		m.Show(bundlePaceGauge, r.paces.Bundles.Seconds())
 		m.Show(grantGauge, float64(s.grant))
 	}

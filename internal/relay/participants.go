@@ -45,7 +45,7 @@ func (r *Relay) crowdBatches(c *identity.Cluster) float64 {
 		part *= (1 - embeddedPart) / float64(r.streams-1)
 	}
 	own := len(r.host.producers)
-	return max(part/2, part-float64(own)/credit.Beat(own, 0).Seconds())
+	return max(part/2, part-float64(own)/max(r.ownBeat(own, 0), r.beat.Length).Seconds())
 }
 
 // scaleCrowd takes in the participants' present allowances, and what they have sent.

@@ -67,7 +67,7 @@ func (ss *siblings) start() {
 	loop.Every(ss.loop, reportEvery, ss.review)
 }
 
-func (ss *siblings) setProbe() { ss.probe.Within(max(probeEvery, ss.beat.every)) }
+func (ss *siblings) setProbe() { ss.probe.Within(max(probeEvery, ss.beat.every())) }
 
 // noteTrip also does for a probe, so that a busy relay is woken for none.
 func (ss *siblings) noteTrip(trip time.Duration) {

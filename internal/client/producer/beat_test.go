@@ -9,7 +9,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
-	"github.com/tallyway/tallylog/internal/protocol/credit"
 	"github.com/tallyway/tallylog/internal/relay"
 )
 
@@ -33,7 +32,7 @@ func inStep(t *testing.T, edits ...func(*wire.ToProducer)) (*brokertest.Cluster,
 func TestOneBundleTakesABatchOfEachSteadyProducer(t *testing.T) {
 	c, r, senders := inStep(t)
 	before := r.Figures()
-	load(c, 100*credit.Beat(len(senders), 0), senders...)
+	load(c, 100*beatOfNine, senders...)
 	bundles, batches := r.Figures().Bundles-before.Bundles, r.Figures().Batches-before.Batches
 	if bundles < 90 || bundles > 110 || batches < 8*bundles {
 		t.Errorf("100 beats had %d batches in %d bundles", batches, bundles)
@@ -51,7 +50,7 @@ func TestProducersKeepInStepThoughWordOfTheBeatIsOftenLate(t *testing.T) {
 		}
 	})
 	before := r.Figures().Bundles
-	if load(c, 100*credit.Beat(len(senders), 0), senders...); r.Figures().Bundles-before > 110 {
+	if load(c, 100*beatOfNine, senders...); r.Figures().Bundles-before > 110 {
 		t.Errorf("100 beats had %d bundles", r.Figures().Bundles-before)
 	}
 }
@@ -67,7 +66,10 @@ func TestACallerThatWaitsForEachResultDoesNotWaitForTheBeat(t *testing.T) {
 			s.send(nil)
 		}
 	})
-	if load(c, 100*credit.Beat(len(senders), 0), senders...); len(s.tickets) < 130 {
+	if load(c, 100*beatOfNine, senders...); len(s.tickets) < 130 {
 		t.Errorf("it had %d results in 100 beats", len(s.tickets))
 	}
 }
+
+// beatOfNine is the time between the turns of nine producers of a member that is the only one to send.
+const beatOfNine = 8 * time.Millisecond

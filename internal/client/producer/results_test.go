@@ -17,7 +17,7 @@ func crowded(t *testing.T, edit func(*wire.ToProducer)) (*brokertest.Cluster, *s
 	}
 	s := open(t, c, 1, "", edit)
 	for _, n := range c.Nodes {
-		n.Machine.SyncTime = 2 * time.Millisecond // so that batches overlap
+		n.Machine.SyncTime = 4 * time.Millisecond // so that batches overlap
 	}
 	return c, s
 }
@@ -31,7 +31,7 @@ func TestABusyProducersResultsShareProofs(t *testing.T) {
 	})
 	load(c, time.Second, s)
 	s.expectAllOnceInOrder()
-	if results < 2*proofs || s.dials != 1 || s.longest > 100*time.Millisecond {
+	if results < 2*(proofs-1) || s.dials != 1 || s.longest > 100*time.Millisecond { // the first and the last may go alone
 		t.Errorf("%d results took %d proofs and %d relays, with %v between two", results, proofs, s.dials, s.longest)
 	}
 }

@@ -169,7 +169,7 @@ func (r *route) obey(m *wire.ToProducer, arrived time.Time) {
 	if r.p.pace = min(r.asked, credit.SlowestPace); r.guest() {
 		r.p.pace = min(r.p.pace, maxPace)
 	}
-	r.beat.follow(m, arrived)
+	r.beat.follow(m, arrived, r.p.pace)
 	r.noteStage(m)
 	r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
 	r.grant = int(min(max(cmp.Or(m.Grant, maxBuffered), 1), maxBuffered))
@@ -262,7 +262,7 @@ func (r *route) answered(b *Batch) {
 		r.sent, r.bytes = r.sent-1, r.bytes-len(b.sealed.Bytes)
 	}
 	r.watch.answered(b)
-	r.beat.rested = len(r.p.inFlight) == 0 && r.p.buffer.empty()
+	r.beat.answered(len(r.p.inFlight) > 0 || !r.p.buffer.empty())
 }
 
 func (r *route) guest() bool {

@@ -10,7 +10,6 @@ import (
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/host/transport"
-	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 const (
@@ -27,6 +26,8 @@ const (
 	// briefSending is how long another member's relay may take over a batch, unless the producer's own link is known to be slow.
 	briefSending = 500 * time.Millisecond
 	rationedFor  = 30 * time.Second
+	// easyQueueing is what a batch may wait beyond its least time with no machine full.
+	easyQueueing = 20 * time.Millisecond
 )
 
 // watch tells a bad relay from a stalled or full cluster. When a relay has been silent for
@@ -188,7 +189,7 @@ func (w *watch) queueing() time.Duration {
 	if w.route.turn == 0 {
 		return 0
 	}
-	return min(w.typical.Mean-w.least-credit.MaxBeat/2, maxGrace)
+	return min(w.typical.Mean-w.least-easyQueueing, maxGrace)
 }
 
 // slow reports whether results take far longer than the brokers' own delay explains.

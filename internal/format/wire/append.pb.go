@@ -360,8 +360,11 @@ func (x *RelayNews) GetDelay() int64 {
 
 // ToIntake is what a relay sends a broker: first the stream, then bundles as bodies.
 type ToIntake struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        uint64                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream uint64                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// Beside the bundle that ends a beat: the common clock at that beat, and how many of the relay's producers keep to each.
+	Beat          int64  `protobuf:"varint,2,opt,name=beat,proto3" json:"beat,omitempty"`
+	Producers     uint32 `protobuf:"varint,3,opt,name=producers,proto3" json:"producers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +402,20 @@ func (*ToIntake) Descriptor() ([]byte, []int) {
 func (x *ToIntake) GetStream() uint64 {
 	if x != nil {
 		return x.Stream
+	}
+	return 0
+}
+
+func (x *ToIntake) GetBeat() int64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
+}
+
+func (x *ToIntake) GetProducers() uint32 {
+	if x != nil {
+		return x.Producers
 	}
 	return 0
 }
@@ -539,7 +556,7 @@ type StreamStatus struct {
 	Executed uint64                 `protobuf:"varint,2,opt,name=executed,proto3" json:"executed,omitempty"`   // results below this number have been sent, or never will be
 	Resend   *uint64                `protobuf:"varint,3,opt,name=resend,proto3,oneof" json:"resend,omitempty"` // the first of the bundles that it dropped or never got
 	Pace     int64                  `protobuf:"varint,4,opt,name=pace,proto3" json:"pace,omitempty"`
-	BlockGap int64                  `protobuf:"varint,5,opt,name=block_gap,json=blockGap,proto3" json:"block_gap,omitempty"` // the time that the leader leaves between blocks
+	BlockGap int64                  `protobuf:"varint,5,opt,name=block_gap,json=blockGap,proto3" json:"block_gap,omitempty"` // the length of the cluster's beat
 	Streams  uint32                 `protobuf:"varint,6,opt,name=streams,proto3" json:"streams,omitempty"`                   // that the member has open, which share what it can spare for guests
 	Grant    int64                  `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`                       // the bytes that may be sent and not yet executed
 	// From a bundle's arrival to its execution: with no queue, and now for this member's.
@@ -549,7 +566,8 @@ type StreamStatus struct {
 	Store string `protobuf:"bytes,11,opt,name=store,proto3" json:"store,omitempty"` // the address of the store that the relay should use, if it is at another
 	// The connection that the relay moved from is still read, so what was sent on it need not be sent again.
 	CarryOn       bool  `protobuf:"varint,20,opt,name=carry_on,json=carryOn,proto3" json:"carry_on,omitempty"`
-	Beat          int64 `protobuf:"varint,21,opt,name=beat,proto3" json:"beat,omitempty"` // the least that is worth having, given all members' producers
+	Beat          int64 `protobuf:"varint,21,opt,name=beat,proto3" json:"beat,omitempty"`   // the same as block_gap, for relays that keep a beat of their own
+	Clock         int64 `protobuf:"varint,22,opt,name=clock,proto3" json:"clock,omitempty"` // the brokers' common one. Beats fall at its multiples of their length
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +689,13 @@ func (x *StreamStatus) GetCarryOn() bool {
 func (x *StreamStatus) GetBeat() int64 {
 	if x != nil {
 		return x.Beat
+	}
+	return 0
+}
+
+func (x *StreamStatus) GetClock() int64 {
+	if x != nil {
+		return x.Clock
 	}
 	return 0
 }
@@ -798,9 +823,11 @@ const file_append_proto_rawDesc = "" +
 	"\tRelayNews\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
 	"\astreams\x18\x02 \x03(\v2\x14.tallylog.StreamInfoR\astreams\x12\x14\n" +
-	"\x05delay\x18\x03 \x01(\x03R\x05delay\"\"\n" +
+	"\x05delay\x18\x03 \x01(\x03R\x05delay\"T\n" +
 	"\bToIntake\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\x04R\x06stream\"\xaa\x01\n" +
+	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
+	"\x04beat\x18\x02 \x01(\x03R\x04beat\x12\x1c\n" +
+	"\tproducers\x18\x03 \x01(\rR\tproducers\"\xaa\x01\n" +
 	"\aToRelay\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.tallylog.SignedR\x04root\x121\n" +
 	"\abundles\x18\x02 \x03(\v2\x17.tallylog.BundleOutcomeR\abundles\x12.\n" +
@@ -809,7 +836,7 @@ const file_append_proto_rawDesc = "" +
 	"\rBundleOutcome\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\"\n" +
-	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\xd0\x02\n" +
+	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\xe6\x02\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x1a\n" +
 	"\bexecuted\x18\x02 \x01(\x04R\bexecuted\x12\x1b\n" +
@@ -824,7 +851,8 @@ const file_append_proto_rawDesc = "" +
 	" \x01(\bR\x04late\x12\x14\n" +
 	"\x05store\x18\v \x01(\tR\x05store\x12\x19\n" +
 	"\bcarry_on\x18\x14 \x01(\bR\acarryOn\x12\x12\n" +
-	"\x04beat\x18\x15 \x01(\x03R\x04beatB\t\n" +
+	"\x04beat\x18\x15 \x01(\x03R\x04beat\x12\x14\n" +
+	"\x05clock\x18\x16 \x01(\x03R\x05clockB\t\n" +
 	"\a_resend\"\x90\x01\n" +
 	"\x04Pull\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +

@@ -37,6 +37,8 @@ type site struct {
 	spoolBytes         int64  // if not the default
 	retention          uint64 // if not ample
 	roundTrip          time.Duration
+	pollEvery          time.Duration // at which producers take what is offered, if not the usual
+	prepare            func(*node)   // if set, gets each server and client before it starts
 	// betweenMembers is added to the round trip, so that only a member's own machines are close.
 	betweenMembers time.Duration
 	// lateAfter is the longest that an event takes, from its offer to its handler, while all is normal.
@@ -108,6 +110,7 @@ func (l *load) build() {
 		rules: identity.NewestRules, characters: l.characters, lies: l.site.lies, honestFor: time.Hour, storm: time.Hour,
 		latency: simhost.Delay{Min: l.roundTrip / 2, Max: l.roundTrip/2 + 200*time.Microsecond}, scheduling: r.Scheduling, work: r.Work,
 		syncTime: time.Millisecond, lanes: l.lanes, retention: cmp.Or(l.retention, ampleRetention), rowsAtOnce: 1, sizeBits: 1, spoolBytes: l.spoolBytes,
+		pollEvery: l.pollEvery,
 	}
 	r.upgrade, r.registers = &upgrade{run: r, done: true}, &registers{run: r}
 	r.buildServers(identitytest.New(members, 0, func(c *wire.Cluster) {
@@ -126,7 +129,9 @@ func (l *load) build() {
 		l.shared = &simhost.Cores{Count: l.sharedCores, Costs: costs}
 	}
 	for _, b := range r.servers() {
-		b.Site = int(b.of.id)
+		if b.Site = int(b.of.id); l.prepare != nil {
+			l.prepare(b.node)
+		}
 		if b.Cores = l.shared; l.brokerCores > 0 {
 			b.Cores = &simhost.Cores{Count: l.brokerCores, Costs: costs}
 		}
@@ -157,7 +162,9 @@ func (l *load) build() {
 func (l *load) addClient(name string, index int, roles identity.Roles, program func(*node, *client.Client)) {
 	l.addClientAs(name, l.keys.Credential(wire.MemberID(index%len(l.brokers)), roles), program)
 	n := l.clients[len(l.clients)-1]
-	n.Cores, n.Site = l.shared, index%len(l.brokers)
+	if n.Cores, n.Site = l.shared, index%len(l.brokers); l.prepare != nil {
+		l.prepare(n)
+	}
 }
 
 func (l *load) addGroup(name string, workers int) *consumers {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -127,7 +128,7 @@ func openProducer(config producer.Config, failed func(), opened func(p *producer
 // poll sends the new rows, until the session fails.
 func (s *session) poll(failed func()) {
 	var ticker loop.Timer
-	ticker = loop.Every(s.client.Loop, pollEvery, func() {
+	ticker = loop.Every(s.client.Loop, cmp.Or(s.run.plan.pollEvery, pollEvery), func() {
 		if err := s.sendRows(); err != nil {
 			s.run.log.Info("producer failed", "name", s.name(), "error", err)
 			ticker.Stop()

@@ -37,6 +37,7 @@ func (c character) honest() bool { return c == sound || c == forgetful || c == d
 // plan is what a seed picks before the run begins. Each seed has only some kinds
 // of fault, since one that is always present would mask the others.
 type plan struct {
+	pollEvery  time.Duration  // at which producers take new rows, if not the usual
 	rules      identity.Rules // that the cluster is founded with
 	characters []character    // by seat
 	seating    *seating       // nil if each member has the seat of its own number

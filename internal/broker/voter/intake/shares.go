@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
+	"github.com/tallyway/tallylog/internal/protocol/tempo"
 )
 
 const (
@@ -40,7 +41,7 @@ type share struct {
 	early     *rate.Limiter          // bytes past both a gap and the window
 	batches   map[wire.SessionID]int // since the last count
 	commits   int                    // the checks of commits in batches, likewise
-	load      float64                // likewise, but since the last tick
+	weight    float64                // of its events since the last tick
 	counted   time.Time
 	busy      float64 // producers, at that count
 	slow      bool    // the next count spans two paces
@@ -52,7 +53,7 @@ func (s *share) spend(b *batch.Bundle) {
 		s.batches[b.Batches[i].Session]++
 		s.commits += b.Batches[i].CommitChecks()
 	}
-	s.load += credit.Load(b.EventCount(), b.Size())
+	s.weight += tempo.Weight(b.EventCount(), b.Size())
 	s.valve.Charge(s.checks, pass.ChargedChecks(b))
 	if b.Size() < smallBundle {
 		s.valve.Charge(s.small, 1)
@@ -93,7 +94,6 @@ func (s *share) punish() { s.waste(batch.MaxBundleBytes) }
 type shares struct {
 	cfg     *Config
 	members wire.PerMember[share]
-	beat    time.Duration
 	growth  credit.Growth
 	counted time.Time
 }
@@ -132,18 +132,25 @@ func (ss *shares) streams() int {
 	return int(ss.cfg.Trust.Cluster().Config.GetSettings().GetMaxStreams())
 }
 
+// takeWeight returns that of all events since the last call.
+func (ss *shares) takeWeight() (weight float64) {
+	for _, s := range ss.members.All() {
+		weight, s.weight = weight+s.weight, 0
+	}
+	return weight
+}
+
 func (ss *shares) tick(queueing time.Duration) {
 	now := ss.cfg.Loop.Now()
 	if now.Sub(ss.counted) < credit.CountEvery {
 		return
 	}
 	all := ss.members.Values()
-	busy, load := make([]float64, len(all)), 0.0
+	busy := make([]float64, len(all))
 	for i, s := range all {
 		busy[i] = s.count(now, ss.budget())
-		load, s.load = load+s.load/now.Sub(ss.counted).Seconds(), 0
 	}
-	ss.counted, ss.beat = now, credit.LeastBeat(ss.cfg.Trust.Cluster().Faulty(), busy, load)
+	ss.counted = now
 	paces := credit.BudgetPaces(credit.Batches(ss.budget()), busy)
 	allowed := paces
 	if c := ss.cfg.Trust.Cluster(); c.Rules() >= identity.FifthRules { // earlier builds would hold the relays

@@ -77,7 +77,7 @@ func (o *Order) overlap() bool {
 		return false
 	}
 	below := o.core.InFlight()
-	if below == nil || below[0].AnyTerm || !o.reached(o.pace.Ahead) || len(below) > 1 && o.areQueued(below) {
+	if below == nil || below[0].AnyTerm || !o.cued(func() bool { return o.reached(o.pace.Ahead) }) || len(below) > 1 && o.areQueued(below) {
 		return false
 	}
 	state := o.after(below)

@@ -235,7 +235,7 @@ func (c *cluster) openStream() {
 func (c *cluster) hold(number uint64, brokers ...*broker) {
 	hash := proof.Sum(proof.KindBundle, fmt.Append(nil, number))
 	for _, b := range brokers {
-		b.order.Hold([]*wire.Holding{{Stream: 1, First: number, Hashes: hash[:]}})
+		b.order.Hold([]*wire.Holding{{Stream: 1, First: number, Hashes: hash[:]}}, 0)
 	}
 }
 
@@ -249,7 +249,7 @@ func (c *cluster) holdEvery(period time.Duration) (wait time.Duration) {
 		hash := proof.Sum(proof.KindBundle, hashes)
 		hashes = append(hashes, hash[:]...)
 		for _, b := range c.brokers {
-			b.order.Hold([]*wire.Holding{{Stream: 1, Hashes: hashes}})
+			b.order.Hold([]*wire.Holding{{Stream: 1, Hashes: hashes}}, 0)
 		}
 		c.RunFor(period)
 		wait += time.Duration(held-c.bundles) * period

@@ -38,11 +38,6 @@ type Health struct {
 // Health is at most a beat old. It is nil until the vote log has been replayed.
 func (o *Order) Health() *Health { return o.health.Load() }
 
-// BlockGap is the time that the leader leaves between blocks.
-func (o *Order) BlockGap() time.Duration {
-	return max(o.leastGap(), o.Shortage())
-}
-
 // LeastDelay is about what ordering a bundle takes for distance alone. It is capped, since liars
 // are in every quorum while an honest broker is silent, and could open the window as wide as they liked.
 func (o *Order) LeastDelay() time.Duration {
@@ -111,7 +106,7 @@ var (
 // showControls publishes what agreement's controllers ask for.
 func (o *Order) showControls(timeout time.Duration) {
 	m := o.cfg.Loop.Measures()
-	m.Show(blockPaceGauge, o.pace.Propose.Seconds())
+	m.Show(blockPaceGauge, max(o.pace.Propose, o.rhythm.beating(o.cfg.Loop.Now())).Seconds())
 	m.Show(latenessGauge, o.lateness.Mean().Seconds())
 	m.Show(tripGauge, o.conditions().Lead.Seconds())
 	m.Show(syncGauge, o.log.syncTime().Seconds())

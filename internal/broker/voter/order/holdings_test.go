@@ -27,7 +27,7 @@ func TestAReportNamesNoBundleThatTheBrokerMayHaveFreed(t *testing.T) {
 	}
 	c.openStream()
 	outvoted, next := bytes.Repeat([]byte{1}, proof.Size), bytes.Repeat([]byte{2}, proof.Size)
-	c.brokers[3].order.Hold([]*wire.Holding{{Stream: 1, Hashes: append(outvoted, next...)}})
+	c.brokers[3].order.Hold([]*wire.Holding{{Stream: 1, Hashes: append(outvoted, next...)}}, 0)
 	c.hold(0, c.brokers[:3]...)
 	c.RunFor(time.Second)
 	if c.bundles != 1 || len(reported) != 1 || reported[0].First != 1 || !bytes.Equal(reported[0].Hashes, next) {

@@ -41,6 +41,7 @@ type peer struct {
 	dropped    bool          // its last link closed
 	heard      time.Duration // when it last sent anything
 	reportedAt time.Duration // when it last sent a report
+	beat       time.Duration // the last that it reported on
 	dialled    time.Duration // when the last dial back to it ended
 	dialling   bool
 

@@ -71,6 +71,7 @@ func (o *Order) takePing(p *peer, ping *wire.OrderPing) {
 	o.holes[p.id].Store(ping.GetHoleAt())
 	p.wasIdle = p.wasIdle || !p.voting
 	pong := &wire.OrderPong{Nonce: ping.GetNonce(), SyncTime: int64(o.pace.VoteTime(o.log.syncTime())), Lateness: int64(o.lateness.Mean())}
+	pong.Clock, pong.Wish = int64(o.uptime()+o.rhythm.ahead), int64(o.rhythm.wish)
 	o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Pong{Pong: pong}})
 	o.endorse()
 	o.takeRestatement(p, ping.GetRestatement())

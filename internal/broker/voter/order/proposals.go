@@ -4,10 +4,13 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/voter/order/pace"
+	"github.com/tallyway/tallylog/internal/core/group"
 )
 
-// Fed takes the most workers that an executed block can have had events for. Calls must not overlap.
-func (o *Order) Fed(workers int) { o.audience.Fed(workers) }
+// Fed takes the workers after an executed block, and how many lanes that gave events. Calls must not overlap.
+func (o *Order) Fed(workers group.Workers, lanes int) {
+	o.audience.Fed(o.cfg.Trust.Cluster().Faulty(), workers, lanes)
+}
 
 // leastGap is safe from any goroutine.
 func (o *Order) leastGap() time.Duration {
@@ -18,7 +21,7 @@ func (o *Order) conditions() pace.Conditions {
 	d := o.delays()
 	return pace.Conditions{
 		Lateness: o.medianLateness(), Stores: o.state.Cluster().FewestStores(), Fed: o.audience.Size(),
-		Lead: d.Lead(), Distance: d.Distance(), Explained: d.Granted(),
+		Lead: d.Lead(), Distance: d.Distance(), Explained: d.Granted(), Beat: o.rhythm.beating(o.cfg.Loop.Now()),
 	}
 }
 

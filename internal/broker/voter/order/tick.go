@@ -100,6 +100,7 @@ func (o *Order) beat() {
 	frame := o.pingFrame()
 	frame.Report = o.beatsReport()
 	o.ping(frame)
+	o.tune()
 	o.gaugeLinks()
 	o.closeSilent()
 	o.dialBack()

@@ -60,7 +60,7 @@ func (o *Order) position() timing.Position {
 	leader := o.peers[o.core.Leader()]
 	return timing.Position{
 		Height: o.height(), PeersHeight: o.peersHeight(), Leads: leader.id == o.self, Behind: o.isBehind(),
-		Dropped: leader.dropped, Gap: max(o.leastGap(), pace.MinGap),
+		Dropped: leader.dropped, Gap: max(o.leastGap(), pace.MinGap, o.rhythm.beating(o.cfg.Loop.Now())),
 		Silence: o.clock.now() - max(leader.heard, o.ticker.busySince), // while all was idle, nothing called for an answer
 	}
 }

@@ -1,10 +1,15 @@
 package pace
 
 import (
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/protocol/tempo"
 )
 
 const (
@@ -31,11 +36,27 @@ func (l *Lateness) Mean() time.Duration { return l.late.Mean }
 // Claimed bounds the Mean that a peer says it has.
 func Claimed(lateness time.Duration) time.Duration { return min(max(lateness, 0), maxSample) }
 
-// Audience follows how many workers blocks feed. It may be read from any goroutine.
-type Audience struct{ workers atomic.Int64 }
+// recountEvery is the blocks between two counts of the workers, who may be thousands.
+const recountEvery = 16
 
-// Fed takes the most workers that an executed block can have had events for. Calls must not overlap.
-func (a *Audience) Fed(workers int) { a.workers.Store(max(int64(workers), a.workers.Load()*15/16)) }
+// Audience follows how many workers blocks feed. It may be read from any goroutine.
+type Audience struct {
+	workers      atomic.Int64
+	live, blocks int
+}
+
+// Fed takes the workers after an executed block, and how many lanes that gave events. The f members
+// with the most workers count as the next. Calls must not overlap.
+func (a *Audience) Fed(faulty int, workers group.Workers, lanes int) {
+	if a.blocks++; a.blocks%recountEvery == 1 {
+		counts := map[wire.MemberID]float64{}
+		for w := range workers.All() {
+			counts[w.Member]++
+		}
+		a.live = int(tempo.Modest(faulty, slices.Collect(maps.Values(counts))))
+	}
+	a.workers.Store(max(int64(min(a.live, lanes)), a.workers.Load()*15/16))
+}
 
 // Size is the workers that a recent block fed.
 func (a *Audience) Size() int { return int(a.workers.Load()) }

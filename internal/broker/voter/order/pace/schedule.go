@@ -1,8 +1,9 @@
 package pace
 
 import (
-	"math"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/protocol/tempo"
 )
 
 const (
@@ -10,11 +11,8 @@ const (
 	// same votes, syncs and signatures whatever it orders, so the gap bounds that cost. An event waits
 	// for half of it on average, unless the cluster is quiet or a height takes longer anyway.
 	MinGap, maxGap = 8 * time.Millisecond, 40 * time.Millisecond
-	// A block also costs each worker that it feeds a frame from every source, which soon outweighs all the rest. The sum of
-	// that cost and the wait is least at a gap that grows as the root of their number. See journal/decisions/block-costs.md.
-	gapOfOneWorker, maxFeedingGap = 2 * time.Millisecond, 32 * time.Millisecond
-	// Any workers beyond maxFed take turns at blocks. They then wait once, where a longer gap would also slow batches and reports.
-	maxFed = 576
+	// maxFeedingGap is the most that followers of earlier releases allow for the workers that a block feeds.
+	maxFeedingGap = 32 * time.Millisecond
 	// easyLateness is more than a busy broker's timers show on a machine of its own. A voter with
 	// stores serves many more clients, whose work comes in bursts that fewer blocks only make larger.
 	easyLateness, easySplitLateness = 40 * time.Microsecond, 250 * time.Microsecond
@@ -58,6 +56,8 @@ type Conditions struct {
 	Explained time.Duration
 	Stores    int // that every member lists
 	Fed       int // workers, by a recent block
+	// Beat is the length of the cluster's beat while this broker reports on it, or zero.
+	Beat time.Duration
 }
 
 // hasten returns a least gap as it is for this cluster.
@@ -68,11 +68,15 @@ func (c Conditions) hasten(gap time.Duration) time.Duration {
 	return gap
 }
 
-// Least is the gap between blocks while processors are to spare. All brokers work out about the same.
-// Each store but a spare may spend on frames what a whole broker would, so a member's machines buy it time.
+// Least is the gap between blocks that keep to no beat, while processors are to spare. All brokers work out about the same.
 func (c Conditions) Least() time.Duration {
-	feeding := time.Duration(math.Sqrt(float64(min(c.Fed, maxFed))) * float64(gapOfOneWorker) / float64(max(c.Stores-1, 1)))
-	return min(max(feeding, c.hasten(MinGap)), maxFeedingGap)
+	return min(max(tempo.Length(tempo.Load{Workers: float64(c.Fed), Stores: c.Stores}), c.hasten(MinGap)), maxFeedingGap)
+}
+
+// Needed is the length that the beat should have, given what the streams bring.
+func (c Conditions) Needed(streams tempo.Load) time.Duration {
+	streams.Workers, streams.Stores = float64(c.Fed), c.Stores
+	return max(tempo.Length(streams), c.hasten(MinGap), c.Shortage())
 }
 
 // Shortage is the time to leave between blocks for want of processors, or zero.
@@ -87,6 +91,9 @@ func (c Conditions) Shortage() time.Duration {
 // schedule sets the pace of blocks. Followers allow only for the least gap, so it stays within what they accept of any leader.
 func (c Conditions) schedule() Schedule {
 	gap := min(max(c.Shortage(), c.Least()), max(c.Least(), MinGap)+c.Explained*3/2)
+	if c.Beat > 0 { // the Cue times the beat's block, and this one that is off the beat
+		gap = max(c.Beat/2, c.hasten(MinGap), c.Shortage())
+	}
 	s := Schedule{Report: max(gap-c.Lead-reportMargin, 0), Vote: c.hasten(voteGap), Propose: gap}
 	if c.Distance > FarApart {
 		s.Ahead = max(gap, c.Lead/BlocksPerTrip)

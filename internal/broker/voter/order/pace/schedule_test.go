@@ -11,20 +11,20 @@ func TestSchedule(t *testing.T) {
 		Conditions
 		want Schedule
 	}{
-		"one site":             {Conditions{0, 2 * ms, ms, 8 * ms, 0, 0}, Schedule{5 * ms, 5 * ms, 8 * ms, 0}},
-		"voters and stores":    {Conditions{0, 2 * ms, ms, 8 * ms, 2, 0}, Schedule{ms, 5 * ms / 2, 4 * ms, 8 * ms}},
-		"a busy machine":       {Conditions{easyLateness, 4 * ms, ms, 16 * ms, 0, 0}, Schedule{3 * ms, 5 * ms, 8 * ms, 0}},
-		"a busy voter":         {Conditions{160 * time.Microsecond, 2 * ms, ms, 16 * ms, 2, 0}, Schedule{ms, 5 * ms / 2, 4 * ms, 8 * ms}},
-		"voters that share":    {Conditions{ms, 9 * ms, ms, 30 * ms, 2, 0}, Schedule{30 * ms, 5 * ms / 2, 40 * ms, 40 * ms}},
-		"distant sites":        {Conditions{0, 60 * ms, 55 * ms, 200 * ms, 0, 0}, Schedule{0, 5 * ms, 8 * ms, 15 * ms}},
-		"long queues":          {Conditions{0, 60 * ms, ms, 200 * ms, 0, 0}, Schedule{0, 5 * ms, 8 * ms, 0}},
-		"a shared machine":     {Conditions{ms, 9 * ms, ms, 30 * ms, 0, 0}, Schedule{30 * ms, 5 * ms, 40 * ms, 0}},
-		"four workers":         {Conditions{0, 2 * ms, ms, 2 * ms, 0, 4}, Schedule{5 * ms, 5 * ms, 8 * ms, 0}},
-		"a hundred workers":    {Conditions{0, 2 * ms, ms, 2 * ms, 2, 100}, Schedule{17 * ms, 5 * ms / 2, 20 * ms, 20 * ms}},
-		"and five stores":      {Conditions{0, 2 * ms, ms, 2 * ms, 5, 100}, Schedule{2 * ms, 5 * ms / 2, 5 * ms, 8 * ms}},
-		"thousands of workers": {Conditions{0, 2 * ms, ms, 2 * ms, 0, 3000}, Schedule{29 * ms, 5 * ms, 32 * ms, 0}},
-		"and six stores":       {Conditions{0, 2 * ms, ms, 2 * ms, 6, 3000}, Schedule{66 * ms / 10, 5 * ms / 2, 96 * ms / 10, 9600 * time.Microsecond}},
-		"strict followers":     {Conditions{ms, ms, ms, 4 * ms, 0, 0}, Schedule{12 * ms, 5 * ms, 14 * ms, 0}},
+		"one site":             {Conditions{0, 2 * ms, ms, 8 * ms, 0, 0, 0}, Schedule{5 * ms, 5 * ms, 8 * ms, 0}},
+		"voters and stores":    {Conditions{0, 2 * ms, ms, 8 * ms, 2, 0, 0}, Schedule{ms, 5 * ms / 2, 4 * ms, 8 * ms}},
+		"a busy machine":       {Conditions{easyLateness, 4 * ms, ms, 16 * ms, 0, 0, 0}, Schedule{3 * ms, 5 * ms, 8 * ms, 0}},
+		"a busy voter":         {Conditions{160 * time.Microsecond, 2 * ms, ms, 16 * ms, 2, 0, 0}, Schedule{ms, 5 * ms / 2, 4 * ms, 8 * ms}},
+		"voters that share":    {Conditions{ms, 9 * ms, ms, 30 * ms, 2, 0, 0}, Schedule{30 * ms, 5 * ms / 2, 40 * ms, 40 * ms}},
+		"distant sites":        {Conditions{0, 60 * ms, 55 * ms, 200 * ms, 0, 0, 0}, Schedule{0, 5 * ms, 8 * ms, 15 * ms}},
+		"long queues":          {Conditions{0, 60 * ms, ms, 200 * ms, 0, 0, 0}, Schedule{0, 5 * ms, 8 * ms, 0}},
+		"a shared machine":     {Conditions{ms, 9 * ms, ms, 30 * ms, 0, 0, 0}, Schedule{30 * ms, 5 * ms, 40 * ms, 0}},
+		"four workers":         {Conditions{0, 2 * ms, ms, 2 * ms, 0, 4, 0}, Schedule{5 * ms, 5 * ms, 8 * ms, 0}},
+		"a hundred workers":    {Conditions{0, 2 * ms, ms, 2 * ms, 2, 100, 0}, Schedule{17 * ms, 5 * ms / 2, 20 * ms, 20 * ms}},
+		"and five stores":      {Conditions{0, 2 * ms, ms, 2 * ms, 5, 100, 0}, Schedule{2 * ms, 5 * ms / 2, 5 * ms, 8 * ms}},
+		"thousands of workers": {Conditions{0, 2 * ms, ms, 2 * ms, 0, 3000, 0}, Schedule{29 * ms, 5 * ms, 32 * ms, 0}},
+		"and six stores":       {Conditions{0, 2 * ms, ms, 2 * ms, 6, 3000, 0}, Schedule{66 * ms / 10, 5 * ms / 2, 96 * ms / 10, 9600 * time.Microsecond}},
+		"strict followers":     {Conditions{ms, ms, ms, 4 * ms, 0, 0, 0}, Schedule{12 * ms, 5 * ms, 14 * ms, 0}},
 	} {
 		if got := c.schedule(); got != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
