@@ -96,9 +96,6 @@ func (f *Fetcher) timeFor(cost uint64) time.Duration {
 // round is how long a source may take to come round to each lane that is behind.
 func (f *Fetcher) round() time.Duration { return f.timeFor(delivery.MinPortion) }
 
-// rationed reports whether brokers are so short of room for a backlog that any source is late with some lane.
-func (f *Fetcher) rationed() bool { return f.choice.lanesBehind > 0 && f.round() > backlogPatience }
-
 // excuse accounts for the time that old events of that cost took, which had waited since then.
 // Time is never saved up, so a source that stops is noticed as soon as an unthrottled one.
 func (c *cursor) excuse(cost uint64, since, now time.Time) {
