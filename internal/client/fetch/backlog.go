@@ -75,12 +75,12 @@ func (c *cursor) patience(now time.Time) time.Duration {
 	case c.live() && !c.behind(now):
 		return f.patience()
 	case c.behind(now) || now.Sub(f.choice.backlogAt) < flowingPatience:
-		return max(flowingPatience, f.patience(), f.round())
+		return max(flowingPatience, f.patience())
 	case !c.flowing && len(f.active) < f.cluster().Quorum() && !f.conditions.Delayed():
 		// It may have just changed hands. Among n-f sources, no liars can hold it up.
-		return max(f.patience(), f.round())
+		return f.patience()
 	}
-	return max(f.patience(), backlogPatience, f.round())
+	return max(f.patience(), backlogPatience)
 }
 
 // Brokers ration old events, and each tells the consumer its share. A lane that advances at half
@@ -92,9 +92,6 @@ func (f *Fetcher) timeFor(cost uint64) time.Duration {
 	seconds := 2 * float64(cost) * float64(max(f.choice.lanesBehind, 1)) / float64(f.choice.share)
 	return time.Duration(min(seconds, longest.Seconds()) * float64(time.Second))
 }
-
-// round is how long a source may take to come round to each lane that is behind.
-func (f *Fetcher) round() time.Duration { return f.timeFor(delivery.MinPortion) }
 
 // excuse accounts for the time that old events of that cost took, which had waited since then.
 // Time is never saved up, so a source that stops is noticed as soon as an unthrottled one.
