@@ -128,11 +128,11 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 		if change.apply == nil {
 			return nil, errors.New("a Change must come from one of this package's functions")
 		}
-		if change.resumes {
-			if !identity.RetentionPaused(current) {
-				return nil, errors.New("retention is not paused")
+		if change.reopens {
+			if !identity.AwaitsReopening(current) {
+				return nil, errors.New("the cluster is open")
 			}
-			next.Settings.RetentionResumedIn = current.Era().Serial
+			next.Settings.ReopenedIn = current.Era().Serial
 		}
 		err := change.apply(next)
 		if err == nil && change.faulty != nil {

@@ -22,7 +22,7 @@ type Change struct {
 	creates    bool   // that group
 	dictionary []byte
 	faulty     *int
-	resumes    bool // retention
+	reopens    bool
 }
 
 var needsEdit = Change{apply: func(*wire.Cluster) error { return errors.New("an update needs a function that edits") }}
@@ -152,18 +152,18 @@ func UpdateSettings(edit func(*Settings)) Change {
 		return needsEdit
 	}
 	return Change{apply: func(c *wire.Cluster) error {
-		settings, resumed := config.SettingsOf(c.Settings), c.Settings.GetRetentionResumedIn()
+		settings, reopened := config.SettingsOf(c.Settings), c.Settings.GetReopenedIn()
 		edit((*Settings)(&settings))
 		c.Settings = settings.Wire()
-		c.Settings.RetentionResumedIn = resumed
+		c.Settings.ReopenedIn = reopened
 		return nil
 	}}
 }
 
-// ResumeRetention lets brokers and archivers remove events again, after a recovery that may have lost votes.
-// First repeat any that listed an archive, made a group, or raised an age or a size.
-func ResumeRetention() Change {
-	return Change{apply: func(*wire.Cluster) error { return nil }, resumes: true}
+// Reopen lets clients work and events expire again, after a recovery that may have lost votes.
+// First repeat every lost vote, revocation and request to pause.
+func Reopen() Change {
+	return Change{apply: func(*wire.Cluster) error { return nil }, reopens: true}
 }
 
 // Ban shuts out a member's clients and relays, or lets them back. Its broker goes on.

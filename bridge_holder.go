@@ -10,12 +10,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/client/worker"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
-// HolderConfig says which group to join. All but the topics and Name is required. The functions are
+// HolderConfig says which group to join. All but the topics, Name and Memory is required. The functions are
 // called one at a time, and one call may stand for several changes.
 type HolderConfig struct {
 	Group string
@@ -25,11 +26,16 @@ type HolderConfig struct {
 	Topics []string
 	// Name is shown to all who describe the group.
 	Name string
+	// Memory, if set, is shared with other holders. Otherwise each has 64 MiB for reading ahead.
+	Memory *HolderMemory
 	// OnChange says that a lane was granted, wanted back, committed or lost, or that the holder stopped.
 	OnChange func()
 	// OnEvents says that some lane may have more to give.
 	OnEvents func()
 }
+
+// HolderMemory bounds what any number of holders read ahead, of one client or several. Its zero value is ready for use.
+type HolderMemory struct{ commons fetch.Commons }
 
 // Holder is a worker with no handler, for bridges to other systems: its caller pulls
 // events, commits offsets and gives lanes back. Most programs want a [Worker].
@@ -66,10 +72,13 @@ func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error)
 }
 
 func (c *Client) hold(ctx context.Context, config HolderConfig, group joinable) (*Holder, error) {
-	queue := new(callbacks)
-	config.OnChange, config.OnEvents = queue.signal(config.OnChange), queue.signal(config.OnEvents)
+	queue := new(blocking.Callbacks)
+	config.OnChange, config.OnEvents = queue.Signal(config.OnChange), queue.Signal(config.OnEvents)
 	h := &Holder{client: c, config: config, group: group, stopped: make(chan struct{}), held: heldLanes{}}
 	h.room = newRoom(c.conn.Loop, config.OnEvents, h.committing)
+	if config.Memory != nil {
+		h.room.commons = &config.Memory.commons
+	}
 	h.lanes.Store(new(heldLanes))
 	return blocking.Await(ctx, c.conn, h.join)
 }
@@ -85,7 +94,9 @@ func (h *Holder) join(done func(*Holder, error)) (cancel func()) {
 			h.publishSoon()
 		},
 	}
-	h.core = worker.Hold(h.group.join(h.client, h.config.Name, observer), (*holderUser)(h))
+	config := h.group.join(h.client, h.config.Name, observer)
+	config.Commons = h.room.commons
+	h.core = worker.Hold(config, (*holderUser)(h))
 	h.core.StateSpeed()
 	return func() { h.core.Stop(ErrClosed) }
 }
@@ -215,6 +226,7 @@ func newHeldLane(h *Holder, core *worker.Lane) *HeldLane {
 	l.committed.Store(core.From)
 	core.OnAccepted = func() {
 		l.committed.Store(core.Committed())
+		l.settle(core.Committed()) // a pledge leaves its rejections until now
 		if l.rewindDue {
 			l.fill()
 		}

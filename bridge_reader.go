@@ -50,7 +50,7 @@ func (c *Client) OpenReader(ctx context.Context, topicName string, onEvents func
 		return nil, err
 	}
 	r := &Reader{client: c, topic: o.Topic, begun: begun, streams: map[uint32]*Stream{}}
-	r.room = newRoom(c.conn.Loop, new(callbacks).signal(onEvents), func() bool { return false })
+	r.room = newRoom(c.conn.Loop, new(blocking.Callbacks).Signal(onEvents), func() bool { return false })
 	c.conn.Loop.Post(func() {
 		r.fetcher = fetch.New(fetch.Config{
 			Client: c.conn.Core, Topic: wire.TopicID(o.Topic.Id), History: fetch.HistoryFrom(o.Basis), Ready: r.ready, Failed: r.end,

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
@@ -27,6 +28,8 @@ type room struct {
 	committing   func() bool
 	first, again places
 	watching     bool
+	commons      *fetch.Commons // nil unless it shares memory
+	largest      uint64         // cost that a stream has lately wanted a place for: it fades at each look
 	// missed says that a Peek has found nothing since the last look. A caller
 	// that is busy misses nothing, so no events are dropped only to be fetched again.
 	missed atomic.Bool
@@ -66,13 +69,18 @@ func (r *room) enter(s *Stream, p *places) bool {
 		return s.place != nil
 	}
 	r.leave(s)
-	if len(p.users) < p.limit {
+	if r.hasPlace(p) {
 		p.admit(s)
 		return true
 	}
 	s.inLine, p.line = p, append(p.line, s)
 	r.watch()
 	return false
+}
+
+// hasPlace allows a holder among many fewer of them, as it has fewer loans.
+func (r *room) hasPlace(p *places) bool {
+	return len(p.users) < max(p.limit*r.commons.AtOnce(r.largest)/r.commons.AtOnce(0), 1)
 }
 
 func (p *places) admit(s *Stream) { s.place, s.inLine, s.idle, p.users = p, nil, 0, append(p.users, s) }
@@ -95,7 +103,7 @@ func (r *room) leave(s *Stream) {
 	}
 	if p := s.place; p != nil {
 		s.place, p.users = nil, slices.DeleteFunc(p.users, same)
-		if len(p.line) > 0 {
+		for len(p.line) > 0 && r.hasPlace(p) {
 			next := p.line[0]
 			p.line = slices.Delete(p.line, 0, 1)
 			p.admit(next)
@@ -113,7 +121,7 @@ func (r *room) watch() {
 
 // look makes room for the streams in line.
 func (r *room) look() {
-	r.watching = false
+	r.watching, r.largest = false, r.largest-r.largest/8
 	r.looks.Add(1)
 	pressed := r.missed.Swap(false) || r.committing()
 	for _, p := range []*places{&r.first, &r.again} {

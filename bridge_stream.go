@@ -57,6 +57,7 @@ type Stream struct {
 	sizes    []int    // of each, as it came, since to count its headers under the lock would hold up the loop
 	bytes    int      // their sum
 	full     bool     // more may be waiting for room
+	limit    int      // of bytes, as it last was
 	asked    bool     // a Peek has found nothing, since the stream began or last dropped events
 	pace     pace
 	err      error
@@ -115,6 +116,13 @@ func (s *Stream) Start() uint64 {
 	return s.start
 }
 
+// Full reports whether the stream will take no more events until Peek has passed some.
+func (s *Stream) Full() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.records) > 0 && s.bytes >= s.limit
+}
+
 // fill takes what the lane has ready, until that is nothing or there is no room. Peek causes
 // a fill, so one that has taken nothing must not have the caller peek again.
 func (s *Stream) fill() {
@@ -128,7 +136,9 @@ func (s *Stream) fill() {
 		}
 		s.room.notify()
 		if s.next = first + uint64(len(events)); !owed {
-			s.large, s.pace.shown = s.place != nil, false
+			if s.large, s.pace.shown = s.place != nil, false; s.large {
+				s.limit = 0
+			}
 			s.receive(first, events)
 		}
 	}
@@ -158,14 +168,18 @@ func (s *Stream) mayTake() bool {
 		return false
 	}
 	ready, share := s.feed.Ready()
-	switch {
+	switch s.limit = int(min(streamBytes, share)); {
 	case !s.asked && (ready == 0 || ready > share):
 		// To take would tell the fetcher that large events are awaited.
 		return false
-	case !s.awaiting && uint64(s.bytes) >= min(streamBytes, share):
+	case !s.awaiting && s.bytes >= s.limit:
 		return false
 	}
-	return ready <= share || s.room.enter(s, &s.room.first)
+	if ready <= share {
+		return true
+	}
+	s.room.largest = max(s.room.largest, ready)
+	return s.room.enter(s, &s.room.first)
 }
 
 // missing reports whether the stream has dropped events that it must still give or open.

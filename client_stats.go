@@ -41,7 +41,7 @@ type Stats struct {
 	CreditSpent time.Duration
 
 	// These count the changes that the client logs, by the reason that it gives.
-	RelaysLeft, SourcesAdded, SourcesDropped, Rejoins map[string]uint64
+	RelaysLeft, SourcesAdded, SourcesDropped, Rejoins, Stalls map[string]uint64
 }
 
 // Timing is a histogram of the time that events spent in one stage.
@@ -82,6 +82,7 @@ func (c *Client) Stats() Stats {
 		SourcesAdded:   reasonsFor(measure.AddedSource, s),
 		SourcesDropped: reasonsFor(measure.DroppedSource, s),
 		Rejoins:        reasonsFor(measure.Rejoined, s),
+		Stalls:         reasonsFor(measure.Stalled, s),
 	}
 }
 

@@ -25,6 +25,8 @@ var (
 	// ErrHistoryLost means that a recovery gave up blocks that this reader, worker or producer had seen.
 	// Other events may now have the offsets of its last ones.
 	ErrHistoryLost = client.ErrHistoryLost
+	// ErrAwaitsReopening means that a recovery may have lost votes, and members have yet to approve [Reopen]. Try again later.
+	ErrAwaitsReopening = client.ErrAwaitsReopening
 	// ErrNotFound means that there is no such topic, group, lane or session.
 	ErrNotFound = client.ErrNotFound
 	// ErrDenied means that the certificate's roles or an access list forbid it.

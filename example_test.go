@@ -6,10 +6,25 @@ import (
 	"fmt"
 	"log"
 	"strconv"
+	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/tallytest"
 )
+
+func ExampleAdmin_Propose() {
+	ctx := context.Background()
+	client, err := tallylog.Dial(ctx, "bank-0/ops.toml")
+	if err != nil {
+		log.Fatal(err)
+	}
+	proposal, err := client.Admin().Propose(ctx, "settling now takes longer",
+		tallylog.UpdateGroup("settlement", func(g *tallylog.GroupConfig) { g.HandoffDeadline.Duration = time.Minute }))
+	if err := errors.Join(err, client.Close()); err != nil {
+		log.Fatal(err)
+	}
+	fmt.Printf("ask %d more members to approve %s\n", proposal.Needed-len(proposal.Approvers), proposal.ID)
+}
 
 // exampleClient starts a cluster with the topic "payments" and the group "settlement",
 // and appends some values under one key. A real program would only call tallylog.Dial.

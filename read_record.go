@@ -77,7 +77,9 @@ func hasKey(e fetch.Event) bool {
 
 // openIn is openAll, given any version of the events' topic if they have keys.
 func (c *Client) openIn(ctx context.Context, topic *wire.Topic, laneNumber uint32, first uint64, events []fetch.Event, pass func(*Record) bool) ([]Record, error) {
-	c.reader.Recheck()
+	if anyEncrypted(events) {
+		c.reader.Recheck()
+	}
 	cluster := c.conn.Cluster()
 	records := make([]Record, len(events))
 	for i, e := range events {

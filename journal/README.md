@@ -21,34 +21,44 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [flow-of-appends](decisions/flow-of-appends.md) | Receivers grant bytes, and small messages are spaced out |
 | [delivery](decisions/delivery.md) | Consumers take turns by height, and a lane's owner comes first |
 | [choosing-sources](decisions/choosing-sources.md) | A consumer adds a spare source, and blames none |
+| [lagging-sources](decisions/lagging-sources.md) | A consumer takes the brokers that have the block, and drops those that lag |
 | [one-machine](decisions/one-machine.md) | One machine is short of processors at any quicker pace |
 | [three-hundred-machines](decisions/three-hundred-machines.md) | The full load needs the bytes off the voter's link |
 | [stores](decisions/stores.md) | A voter accounts for bundles that its stores keep |
 | [feeding-from-a-home](decisions/feeding-from-a-home.md) | One store of each member feeds a consumer |
 | [beats](decisions/beats.md) | Steady producers keep to their relay's beat (replaced) |
 | [one-beat](decisions/one-beat.md) | Batches, bundles and blocks keep to one beat |
+| [where-time-goes](decisions/where-time-goes.md) | Who waits for whom at the full load, beside the limit |
+| [free-blocks](decisions/free-blocks.md) | Blocks go free of the beat at the full load, and late streams move |
 | [block-costs](decisions/block-costs.md) | Reports go to the leader alone, and the pace follows the workers |
 | [wake-ups](decisions/wake-ups.md) | A reader drives an idle loop itself |
+| [timers](decisions/timers.md) | A loop keeps its own timers, and the kernel rings for the soon ones |
 | [commit-costs](decisions/commit-costs.md) | A commit stays a request, and workers send theirs at common instants |
 | [signature-tables](decisions/signature-tables.md) | Keys that sign often get tables |
 | [compression](decisions/compression.md) | Producers pack each value with a voted dictionary |
 | [slow-workers](decisions/slow-workers.md) | Workers state their speeds, and lanes move by load |
 | [offered-stalls](decisions/offered-stalls.md) | Sources say whom they keep waiting, and one clock for each late lane decides when it moves |
+| [warning-before-a-stall](decisions/warning-before-a-stall.md) | A worker is warned half way to a stall, and then asks every broker |
 | [lagging-brokers](decisions/lagging-brokers.md) | Appends wait for the brokers that consumers need |
+| [appends-give-way](decisions/appends-give-way.md) | Brokers that keep a group waiting ration appends to what it commits |
 | [slow-servers](decisions/slow-servers.md) | A slow relay or store says so itself |
 | [crowded-stores](decisions/crowded-stores.md) | Each store gets the share of streams, workers and kept lanes that it can carry |
 | [load-steps](decisions/load-steps.md) | A new load gets its segments and grants at once |
 | [delivery-costs](decisions/delivery-costs.md) | A worker checks only the signatures that an event rests on, and keeps one copy |
+| [busy-homes](decisions/busy-homes.md) | Frames share signatures, and blocks that wait for a feed share a frame |
 | [many-producers](decisions/many-producers.md) | The budget of batches grows for a crowd |
 | [voter-ceiling](decisions/voter-ceiling.md) | The voter keeps every lane's chain, in flat rows |
-| [room-in-the-voter](decisions/room-in-the-voter.md) | The voter drops its passes over all streams, and the window stays |
+| [costs-on-the-way-in](decisions/costs-on-the-way-in.md) | A relay trusts its own producers, and the bytes are near their floor |
+| [room-in-the-voter](decisions/room-in-the-voter.md) | The voter drops its passes over all streams, and writes checkpoints beside a backlog |
 | [seventh-at-full-size](decisions/seventh-at-full-size.md) | What 268 machines showed of the beat, the spool and the worst day |
 | [full-size](decisions/full-size.md) | Stores shorten the gap between blocks, and a waiting broker holds only floods |
 | [standing-orders](decisions/standing-orders.md) | Peers forward a stream that its relay withholds |
 | [choosing-relays](decisions/choosing-relays.md) | A member's relays compare their times |
+| [last-build](decisions/last-build.md) | The manual gives one build's figures, and these are all its runs on one machine |
 | [earlier-figures](decisions/earlier-figures.md) | Figures of earlier builds |
 | [early-execution](decisions/early-execution.md) | From a held bundle to an executed block |
 | [history-gives-way](decisions/history-gives-way.md) | Backlogs and refills give way to new events |
+| [awaited-history](decisions/awaited-history.md) | History that a group waits for is refilled first |
 | [spool](decisions/spool.md) | A backlog waits in lane order, and a sweep reads its bundles once |
 | [sweeping-from-memory](decisions/sweeping-from-memory.md) | Owners wait for the sweep, and what they are sent is never spilled |
 | [replays](decisions/replays.md) | A reader's lanes are read together, in the order of their bundles |
@@ -70,6 +80,10 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [ends-without-a-block](decisions/ends-without-a-block.md) | A quorum that has executed what it accepted says where a lane ends |
 | [kafka-users-and-groups](decisions/kafka-users-and-groups.md) | An unknown group is the member's own, and each user has a profile |
 | [kafka-several-topics](decisions/kafka-several-topics.md) | A Kafka consumer has a lane in all its group's topics or in none, and librdkafka is sent to fetch a refusal's reason |
+| [kafka-transactions](decisions/kafka-transactions.md) | The gateway keeps a transaction's records, and commits them with its offsets as one batch |
+| [transactions-checked](decisions/transactions-checked.md) | Transactions are judged from what clients were told |
+| [kafka-ordinary](decisions/kafka-ordinary.md) | A Kafka consumer's answers follow its commits, commits share blocks, and all consumers share one memory |
+| [leads](decisions/leads.md) | Execution notes when events are stamped ahead, so a look-up by time reads little |
 | [exactly-once](decisions/exactly-once.md) | A commit rides in the batch of its results |
 | [splits](decisions/splits.md) | A split's new lanes wait for their parents |
 | [several-topics](decisions/several-topics.md) | One table of lanes serves several topics, whose events go in the order of blocks |
@@ -81,6 +95,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [forgotten-topics](decisions/forgotten-topics.md) | A deleted topic leaves every list when its room is needed, and its id and name stay used |
 | [short-disks](decisions/short-disks.md) | Appends wait before disks fill, and nothing is removed early |
 | [recovery](decisions/recovery.md) | Brokers jump to checkpoints, and admins sign a plan when more than f disks are lost |
+| [reopening](decisions/reopening.md) | A recovery that may have lost votes leaves the cluster closed until one vote |
 | [eras](decisions/eras.md) | A recovery seals the old era and certifies a cut, with no leader |
 | [voters](decisions/voters.md) | Voters change one at a time, each step ends a roster with a boundary block, and a newcomer counts once it has the history |
 | [signed-chain](decisions/signed-chain.md) | One chain of certificates carries eras and changes of keys, and one function judges every position |
@@ -97,6 +112,9 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [trust](decisions/trust.md) | Each member has its own CA, and shared changes take a vote |
 | [private-topics](decisions/private-topics.md) | Producers encrypt events for a topic's readers |
 | [topic-keys](decisions/topic-keys.md) | Each private topic has reading keys of its own |
+| [applications](decisions/applications.md) | A relay shares its member's part by certificate, and can cap one |
+| [one-holding](decisions/one-holding.md) | All that a member's callers hold at a server has one bound |
+| [crowds](decisions/crowds.md) | Handshakes compute by turns, newcomers come last, and a storm of joins moves each lane about once |
 | [connections](decisions/connections.md) | Connections are bounded by member, and listen for signs of life |
 | [hostile-costs](decisions/hostile-costs.md) | A member pays for every frame that is read from it |
 | [upgrades](decisions/upgrades.md) | New rules take force by a vote, once every broker has them |
@@ -115,3 +133,14 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [measurement](decisions/measurement.md) | Comparisons give the other side its best configuration |
 | [promises](promises.md), [promise-check](promise-check.md), [promise-gaps](promise-gaps.md), [promise-differences](promise-differences.md) | Every promise is listed, and judged on real processes under faults |
 | [goals](goals.md) | Each goal is met, missed or not measured |
+
+## Words in the code
+
+The code and these entries use [the glossary's](../docs/glossary.md) words, and a few more.
+
+- A consumer's **home** is the one store of a member that feeds it.
+- In a group of several topics, a **strand** is one topic's part of a lane.
+- **Arrears** are the time for which a source has lately been late.
+- **Ballast** is files that reserve space for when a disk fills.
+- An **errand** is one job that is done for another process, such as a fetch that a store makes for its broker.
+- A **seam** is the votes for the first block after a recovery that opened no era.

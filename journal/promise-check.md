@@ -1,10 +1,182 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges [the 177 promises](promises.md) on real processes: 15 wholly, 136 in part, and 26 not at all. [Its last runs](#the-last-runs) were 29 of the 32, and all held, among them `readers`, which had broken P36 before. The runs on full disks may stop where sends are held, before any disk is full. It plays one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
+[The audit](../docs/testing.md#the-audit) judges [the 177 promises](promises.md) on real processes: 15 wholly, 136 in part, and 26 not at all. [Its last runs](#the-last-runs) were all 33, of which one broke `fewest-moves`. The runs on full disks may stop where sends are held, before any disk is full. It plays one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
 
 **A promise that one of [the known issues](../docs/known-issues.md) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
 
 ## The last runs
+
+### The whole check
+
+A model that did not write the product ran all 33 runs at 8a5b2a5d, once each, with the default seeds and rates. **Of those, 32 held, and `closing` broke `fewest-moves`.** No check here or below found an event lost, doubled, changed or out of order, or any wrong answer. Each run had four of the 32 cores to itself, and the rest of this check had the others. The load average had a mean of 116 and reached 230, since each run has far more threads than cores.
+
+| Run | Seed | Seconds | Result | Had nothing to judge |
+|---|---|---|---|---|
+| `keys` | 1 | 81 | held |  |
+| `upgrade` | 2 | 40 | held | `no-quorum-no-write`, `only-liars-accused` |
+| `recovery` | 3 | 53 | held | `only-liars-accused` |
+| `kafka` | 4 | 65 | held | `only-liars-accused` |
+| `outages` | 5 | 125 | held | `only-liars-accused` |
+| `readers` | 6 | 79 | held | `only-liars-accused` |
+| `commands` | 7 | 107 | held |  |
+| `kcat` | 8 | 126 | held | `catch-up-first` |
+| `voters` | 9 | 164 | held |  |
+| `split` | 10 | 44 | held |  |
+| `loss` | 11 | 78 | held | `only-liars-accused` |
+| `retention` | 12 | 96 | held | `only-liars-accused` |
+| `full-disks` | 13 | 62 | held |  |
+| `stores` | 14 | 61 | held |  |
+| `no-stores` | 15 | 62 | held |  |
+| `siblings` | 16 | 78 | held |  |
+| `backups` | 17 | 197 | held | `only-liars-accused` |
+| `results` | 18 | 92 | held | `only-liars-accused` |
+| `closing` | 19 | 91 | broke `fewest-moves` | `only-liars-accused` |
+| `archives` | 20 | 116 | held | `only-liars-accused` |
+| `sites` | 21 | 97 | held | `only-liars-accused` |
+| `far-voters` | 22 | 208 | held |  |
+| `members` | 23 | 105 | held | `catch-up-first` |
+| `relays` | 24 | 115 | held | `no-quorum-no-write`, `only-liars-accused` |
+| `return` | 25 | 97 | held |  |
+| `recoveries` | 26 | 131 | held |  |
+| `rot` | 27 | 65 | held | `no-quorum-no-write` |
+| `gateway` | 28 | 72 | held | `only-liars-accused` |
+| `buckets` | 29 | 71 | held | `only-liars-accused` |
+| `bursts` | 30 | 19 | held | `only-liars-accused` |
+| `spools` | 31 | 83 | held | `only-liars-accused` |
+| `matching` | 32 | 61 | held | `only-liars-accused` |
+| `transact` | 33 | 85 | held |  |
+
+| Also tried | Result |
+|---|---|
+| Ten rounds of [the outside checker](#the-outside-checker), 92002 to 92012 but for 92008. They had two rolling upgrades from 00f8e015 under load, liars, power cuts, damaged batches, a forced ration, recoveries and crowds | All held, over 448,996 events |
+| A recovery that closes the cluster, and three producers under one cap | Nothing was lost beyond what the recovery gave up. The cap of 200 KiB/s [was passed again](bugs/brokers/cap-passed-after-a-restart.md), at 242 and 249 |
+| 1,845 transactions of Java, librdkafka and franz-go behind a faulty proxy, 470 of them across an upgrade | All were sound, but one of the two rounds left 249 events unsettled |
+| The tests that open the six releases' stored folders | passed |
+| The scripts of upgrades, with each of the six releases' programs | All 26 that apply passed |
+| 76 directed cases of earlier bugs | 74 no longer show theirs. One meets the stated limit for 65,536 Kafka records. In one, librdkafka did not send the batches that the case needs, so it was not judged. It was in a second run, and held |
+| 5,000 fresh seeds from 9500000 | Seven broke `lanes-on-time`, and two `progress` |
+| All 56 fuzzers, on one core each for 30 s, or 90 s for `FuzzListener` | None failed |
+| The 221 planted bugs | All still fit the code, and 193 were caught. Two stopped at seed 2055, which fails without them. Three could not be played. The other 23 were not run to an end |
+| Seeds 1 to 300, and 16 runs of the tests' short audit | held |
+
+**What was found.** All of it is open.
+
+- **[Damage to old votes stopped a cluster](bugs/disks/old-votes-stop-the-cluster.md) (P50, P54),** in seed 9502741. The simulator's fault may be to blame.
+- **[Late lanes get only a trickle](bugs/groups/sweep-trickles.md) (P46),** probably in all the other eight seeds, and in seed 2055.
+- **[A program that is split between two gateways aborts every transaction](bugs/kafka/producer-split-between-gateways.md).** Four more rounds were played to trace the unsettled events. One showed it again, and all 3,439 transactions were sound.
+- **[The audit demands lanes at once for a worker that is heard again](bugs/testing/worker-heard-again-is-short.md).** That broke `closing`, where the product did as the manual says.
+- **[Five planted bugs cannot be judged](bugs/testing/five-planted-bugs-unjudged.md),** so `.ci/long` fails.
+
+**What was not judged.** Every run had a light load, so nothing here speaks of speed or of real overload. Of the newest promises, P188 and P190 to P192 were exercised. P189 met only a forced ration, P196 only a small crowd, and P199 only its cap. P195's bounds were not timed, and P193, P194, P197, P198 and P200 were not tried as such on real processes. No recovery with a loss was played amid transactions. The rows that [the table](#each-promise) calls not exercised are still not judged by the audit.
+
+### The fifteen other runs
+
+A model that did not write the product ran the 15 runs that the check below had left out, at 5074838b, once each, with the default seeds and rates. **Eleven held, and four broke `fewest-moves`.** No check here found an event lost, doubled, changed or out of order, but a later run found one wrong answer, which is fixed. Each run had four cores, and kept most of them busy. Other work filled the rest of the machine, whose load average was about 100 to 200.
+
+| Run | Seed | Seconds | Result | Had nothing to judge |
+|---|---|---|---|---|
+| `keys` | 1 | 101 | broke `fewest-moves` |  |
+| `outages` | 5 | 149 | held | `only-liars-accused` |
+| `commands` | 7 | 114 | held |  |
+| `voters` | 9 | 204 | broke `fewest-moves` |  |
+| `split` | 10 | 51 | held |  |
+| `retention` | 12 | 98 | broke `fewest-moves` | `only-liars-accused` |
+| `full-disks` | 13 | 92 | held |  |
+| `closing` | 19 | 114 | held | `only-liars-accused` |
+| `archives` | 20 | 114 | broke `fewest-moves` | `only-liars-accused` |
+| `sites` | 21 | 76 | held | `only-liars-accused` |
+| `members` | 23 | 96 | held | `catch-up-first` |
+| `return` | 25 | 80 | held | `catch-up-first` |
+| `rot` | 27 | 68 | held | `no-quorum-no-write` |
+| `buckets` | 29 | 60 | held | `only-liars-accused` |
+| `bursts` | 30 | 21 | held | `only-liars-accused` |
+
+Two were run again after fixes. At ac7bc1ea `keys` held, and `archives` broke `progress`. At eba79144 `archives` held.
+
+| Also tried | Commit | Result |
+|---|---|---|
+| 76 directed cases of earlier bugs, on real processes | 5074838b | 74 no longer show theirs. One meets the stated limit of 35 bytes for 65,536 Kafka records. The gateway's memory with 64 consumers could not be judged on two cores, and held on six at 4863b7c9 |
+| 1,200 fresh seeds from 9400000 | 5074838b | Two broke `lanes-on-time` |
+| [The outside checker's](#the-outside-checker) rounds 92003, 92012 and 92010: a rolling upgrade from 00f8e015 under load, random faults with damaged disks, and two liars. All had power cuts | b2639701 | held |
+| 824 transactions of Java, librdkafka and franz-go, behind a faulty proxy | b2639701 | held |
+| Round 92005, with damaged batches and power cuts, and transactions during an upgrade from 00f8e015 | 4863b7c9 | held |
+| The tests that open the releases' stored folders | 5074838b | passed |
+| The scripts of upgrades, from 00f8e015 and from c288740 | b2639701 | passed |
+| All 56 fuzzers, for 15 s on one core each | b2639701 | None failed. `FuzzListener` spent that time on its corpus, so it then had 90 s |
+| The 219 planted bugs | b2639701 | All still fit the code. 111 were caught, of which 86 by their named tests. Twelve were stopped uncaught after 150 s on a shared core, far short of their 3,000 seeds. The other 96 were not run to an end |
+
+Seven directed cases first failed at steps that the product has outgrown, and were mended with their checks unchanged, as was an eighth before it ran. They now give `--to-head` to read an archive, reopen a cluster after a recovery, and give `--metrics` once. The case of a shared client id now commits the offset itself, since the gateway refuses its fetch.
+
+**What was found.**
+
+- **Stores said that archived events were no longer kept (P17), which [is fixed](bugs/archives/store-not-told-of-archive.md).** That is what broke `archives` at ac7bc1ea. The fault came with 922d2791, and another model found it at the same time. On that run's own folders, a read failed before the fix and gave all 5,950 events after it.
+- **A dead worker's replacement got no lane for under a second (P36), which 747369c6 fixed.** The dead worker's late lanes counted against its member. This broke `voters`, `retention` and `archives`, and probably `kcat` below.
+- **The audit demanded lanes for a member whose own were late,** in `keys` and `archives`. The manual says that such a member gains none, so [the check was eased](bugs/testing/late-member-left-short.md) by that rule.
+- **An owner can wait for a sweep that brings less than arrives (P46), which [is open](bugs/groups/sweep-trickles.md).** Both seeds probably show it.
+
+**What was not judged.** The other 18 runs, the upgrades from the four releases between, and the outside checker's other rounds were not repeated. Most of these results are older than the last changes to feeds, checkpoints and the planning of lanes.
+
+### With rations, crowds and transactions
+
+A model that did not write the code ran 18 of the 33 runs at 43a58c1f, once each, with the default seeds and rates. **Of those, 17 held, and `kcat` broke `fewest-moves`.** No check here or below found an event lost, doubled, changed or out of order. Other work shared the 32 cores for much of the time. The load average had a mean of 56 and reached 107, where the aim was under 40.
+
+| Run | Seed | Seconds | Result | Had nothing to judge |
+|---|---|---|---|---|
+| `upgrade` | 2 | 33 | held | `no-quorum-no-write`, `only-liars-accused` |
+| `recovery` | 3 | 44 | held | `only-liars-accused` |
+| `kafka` | 4 | 59 | held | `only-liars-accused` |
+| `readers` | 6 | 42 | held |  |
+| `kcat` | 8 | 111 | broke `fewest-moves` | `clean-handoff`, `catch-up-first` |
+| `loss` | 11 | 72 | held | `only-liars-accused` |
+| `stores` | 14 | 65 | held |  |
+| `no-stores` | 15 | 71 | held |  |
+| `siblings` | 16 | 76 | held |  |
+| `backups` | 17 | 89 | held | `only-liars-accused` |
+| `results` | 18 | 77 | held | `only-liars-accused` |
+| `far-voters` | 22 | 100 | held |  |
+| `relays` | 24 | 97 | held | `no-quorum-no-write`, `only-liars-accused` |
+| `recoveries` | 26 | 78 | held |  |
+| `gateway` | 28 | 59 | held | `only-liars-accused` |
+| `spools` | 31 | 77 | held | `only-liars-accused` |
+| `matching` | 32 | 52 | held | `only-liars-accused` |
+| `transact` | 33 | 49 | held |  |
+
+`transact` also held with seed 34 at 300 events/s, which had [fallen behind](bugs/kafka/transactions-fall-behind.md) on crowded cores.
+
+[The outside checker](#the-outside-checker) gained liars, faulty producers, crowds and older programs, so real processes met lies and power cuts at once. Liars, damaged batches and forced states came from test builds. Each row is one round of about a minute, most with clients that die or freeze.
+
+| Seed | What was tried | Result |
+|---|---|---|
+| 91001 | Under the sixth rules, 31 damaged batches of relays' own producers, amid power cuts. Six got past a relay | held |
+| 91005 | 38 such batches under the seventh rules. None got past a relay | held, but nothing was trusted |
+| 91013 | 22 of them at 4c6213a3. Four got past a relay | held |
+| 91002, 91010 | Two liars that answer for any height, and then drip, forge or withhold, beside lagging servers and power cuts. In the second they also lied in agreement | held |
+| 91004 | Storms of 160 joins for 64 lanes, with the leader or all servers killed. Then owners were killed, and others had their lanes in 0.6 s | held |
+| 91014 | Storms of 120 with a frozen voter, at 4c6213a3. Frozen owners' lanes moved in 3.2 s | held |
+| 91006 | Lossy links to stores, and power cuts, with blocks forced free of the beat by turns. Streams moved 260 times, 23 of them for lateness | held |
+| 91007 | A forced ration, amid power cuts | held |
+| 91008 | Three members' stores on one busy core, beside two liars. Groups were under 5 s late, and no ration began | held |
+| 91009 | Two recoveries from lost disks, with power cuts while the cluster was closed | held |
+| 91003, 91011 | A rolling upgrade from 00f8e015 with an outage, one server going back, clients of both releases, and the vote | held |
+| 91012 | Random faults, power cuts and damaged disks | held |
+| | A recovery from a backup that lost a ban, with a participant and a standalone relay | held |
+| | Three producers under one cap, with their relay and then all brokers killed | nothing was lost, but see below |
+| | 1,046 transactions of Java, librdkafka and franz-go, behind a faulty proxy | held |
+| | The lab, with 500 joins beside a frozen leader and a liar | Its seven checks held. The run failed, since one lie was never told |
+| | The lab at 80,000 events/s, with slow stores and those two liars | held |
+
+Of the simulator's 1,480 fresh seeds from 9300000, one failed.
+
+**What was found.**
+
+- **Seed 9300660 stopped a cluster for a minute, which [has since been fixed](bugs/brokers/sat-out-term.md).** Four voters with one liar had been through many kills and changes. A restarted follower sat out its term and complained. The leader never complains, and the third honest voter's patience had grown to a minute, so the check's 60 s passed first. By reading, the cluster then goes on.
+- **`kcat` had workers with 4, 4, 4, 4 and 0 lanes for 0.6 s.** An outage had left lanes 8 s late. The newcomer then got exactly the lanes of its member's dead worker, so no move was needless. That was [traced and fixed later](bugs/groups/replacement-is-passed-over.md).
+- **No relay trusted a producer under the seventh rules,** since every batch has a trailer there. 18869a49 fixed that.
+- **A cap was passed after its relay restarted (P199), which is open.** Three producers under 200 KiB/s got 242 and 248 for 14 s. In a rehearsal at 8740b61b they got 264 and 298, for about 20 s. A relay [gives the whole cap to those that are back](bugs/brokers/cap-passed-after-a-restart.md), while others keep their parts elsewhere.
+- **A feed whose loop is always busy starts no ration (P189), which is open.** In two rehearsals a test build slept in five brokers' feeds for each byte, beside two liars that withheld. Groups were 23 and 40 s late, and no broker stated a ration. In the one that was traced, none counted as short, and healthy workers lost nine lanes for silence on crowded cores. Nothing was lost.
+- **A second round of transactions stopped at a recovery.** One broker was frozen as the plan was applied, and the others [waited for it](bugs/recovery/liar-stalls-plan.md), as the command says. A new plan on a copy of the folders worked, and the 318 transactions until then were judged sound.
+
+**What was not judged.** There was no time for `keys`, `outages`, `commands`, `voters`, `split`, `retention`, `full-disks`, `closing`, `archives`, `sites`, `members`, `return`, `rot`, `buckets` and `bursts`, nor for the planted bugs, the fuzzers or the older releases' folders. No ration began by itself, and nothing showed that the load freed blocks. P193 to P197 and P200 were not tried as such. Commits after 43a58c1f ran only in the two rounds that name one, and they change rations, admission and relays' grants.
 
 ### With several topics, the beat and replays
 
@@ -209,7 +381,7 @@ The runs were made singly on a crowded machine, most with other seeds than the s
 | `results-come-once` | Brokers ignored `only_from` |
 | `proofs-hold` | Dates were 400 ms early, on one site |
 
-None was planted for P179, P181 or P182, which only older checks judge. **`bursts` missed its planted fault** on two seeds: chapters gave up their kept bundles too. A later try added a quiet topic whose events outlive those chapters, and read it at the end. The fault then ran at up to five brokers, and five seeds still held, probably because brokers with room had copies. With the fault at every broker, one run of three broke `progress`. The fault does harm only if nearly every broker thins the same chapter. `TestAChapterThatHasGivenUpExpiredBundlesKeepsTheRestThroughAPowerLoss` sets that up on the simulated host, and is the test that the planted bug `a-chapter-gives-up-kept-bundles` must fail. The added read never failed, so it was not kept, and this part of row T12 of the list of known faults is open.
+None was planted for P179, P181 or P182, which only older checks judge. **`bursts` missed its planted fault** on two seeds: chapters gave up their kept bundles too. A later try added a quiet topic whose events outlive those chapters, and read it at the end. The fault then ran at up to five brokers, and five seeds still held, probably because brokers with room had copies. With the fault at every broker, one run of three broke `progress`. The fault does harm only if nearly every broker thins the same chapter. `TestAChapterThatHasGivenUpExpiredBundlesKeepsTheRestThroughAPowerLoss` sets that up on the simulated host, and is the test that the planted bug `a-chapter-gives-up-kept-bundles` must fail. The added read never failed, so it was not kept, and this gap is open.
 
 ## Earlier runs
 

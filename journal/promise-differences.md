@@ -1,6 +1,6 @@
 # Where the documents promised less than the brief
 
-A model that compared the brief, the promises and the manual listed 34 differences. They are rows D1 to D34 of the list of known faults. The rule is to make the stronger statement true, unless that is impossible, or the weaker one holds only where a user asks for it by name.
+A model that compared the brief, the promises and the manual listed 34 differences. The rule is to make the stronger statement true, unless that is impossible, or the weaker one holds only where a user asks for it by name.
 
 Most are other rows seen from the documents' side. "Open" means that [the known issues](../docs/known-issues.md) have it. Where this table says that a choice is the user's or the design's, that is the judgement of the model that wrote it. An independent checker (a model) has read the table. D7's goal, D8, D10, D23, D25, D27, D31 and D34 are open, and have neither a marked test nor a file of their own.
 

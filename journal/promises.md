@@ -26,6 +26,7 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 | P9 | A producer retries by itself, through other members' relays if need be, until the outcome is certain. A frozen or hostile relay or leader can delay an honest producer, but cannot shut it out (G2) | The brief, first paragraph; go-client.md, Failures; protocol.md, Streams, Changing the leader | With a quorum, an honest send that is never answered, or one member's or lane's sends that starve | Part, `progress`: all work ends once faults stop |
 | P10 | Sends within the limits are taken, and those beyond are refused with no harm: 1 MiB an event, 65,536 events and just under 4 MiB a send, 256 bytes a cursor, years 1678 to 2262, `max_producers` (a dead one counts 10 minutes) | go-client.md, Limits | A legal send that fails or hangs; an illegal one that is stored or ends the session | none |
 | P11 | Under overload a backlog waits in the producer's 16 MiB buffer. Servers' memory stays bounded, the cluster keeps its peak rate, grants are fair among members, and all returns to normal afterwards | protocol.md, Flow control; CHANGELOG.md as of 4f05465 | A server that grows without bound or dies; throughput that collapses; a starved member; delay that stays after the load has gone | none |
+| P189 | If over f brokers lag or keep a group's workers of over f members waiting, appends are rationed until it is level. No stopped or slow group, and no f members, can bring that about | guarantees.md, Faults cost only time; overload.md, More is sent than the cluster can take | A backlog that servers cause and that grows without bound; a ration beside sound servers, or one that outlasts its cause | none |
 
 ## Order and delivery
 
@@ -65,7 +66,7 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 | # | Promise | Source | A record that breaks it | Audit |
 |---|---|---|---|---|
 | P35 | "Lanes that are not being moved keep flowing during a reassignment" | The brief, Promises; guarantees.md 6 | A lane that keeps a healthy owner, has an event waiting, and gets no call while others move | none |
-| P36 | Reassignment moves "only the lanes that must move": the fewest that keep workers' counts within one of each other (G4) | The brief, design; guarantees.md 6 | More moves than the minimum; a lane that leaves a healthy owner who keeps up, with no join or departure to call for it | Part, `fewest-moves`: single steps, and it allows twice as many after a stall |
+| P36 | Reassignment moves "only the lanes that must move": the fewest that keep workers' counts within one of each other (G4). In a storm of joins, a newcomer may wait 10 s for all but one of its lanes | The brief, design; guarantees.md 6 | More moves than the minimum; a lane that leaves a healthy owner who keeps up, with no join or departure to call for it | Part, `fewest-moves`: single steps, and it allows twice as many after a stall |
 | P37 | An orderly handoff (`vacant`, `balance`, `leave`, `release`, `load`, `stall`) repeats no event | guarantees.md 6; groups.md, How lanes move | The next owner starts below what the last had handled | `clean-handoff` |
 | P38 | The group keeps up while it "grows and shrinks by dozens every minute": 300 workers, 512 lanes, and no stop of the whole group | The brief, first paragraph and Failures | Lag that trends upward under churn; a time with no call in any lane | none |
 | P39 | A dead worker's lanes move after `session_timeout` (3 s), or 400 ms after its connection closed. It gets up to four timeouts while it or the brokers are slow. An owner that will not let go loses the lane at `handoff_deadline` (10 s) | groups.md, How lanes move; settings.md, Group | A dead or deaf owner that keeps a lane for longer | none |
@@ -119,6 +120,7 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 | P69 | Workers and relays that were left running come back by themselves. No worker id or epoch is used again | recovery.md, Clients that were left running | A client that hangs; a repeated id or epoch | Part, `one-owner`, `progress`: with no loss |
 | P70 | A reader, worker or producer that saw anything that was lost stops with `ErrHistoryLost`, and no other does (G13) | guarantees.md, same; `ErrHistoryLost` | A client that goes on over offsets that are used again | none |
 | P71 | `recover export` prints the verified events of stopped folders, in a form that `produce` reads | recovery.md, When recovery cannot work | Missing, reordered or false events | none |
+| P188 | After a recovery that may have lost votes, nothing is appended, committed or removed, and only voters' admins read, until a quorum reopens the cluster. Clients that lost nothing then go on unaided | guarantees.md, More than f lost disks; recovery.md, Lost votes | An append, a join or another's read before the vote; a waiting client that ends | Part: no producer opens. The simulator has `closed-stands-still` |
 
 ## Retention and clocks
 
@@ -274,6 +276,22 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 | P185 | With `--users`, a Kafka client acts only under its own user's profile. An unknown `group.id` makes no group by default, and with `--unknown-groups` only for an admin | kafka.md, Users, An unknown `group.id` | Any act without a password or past a profile; a group that nobody asked for | none |
 | P186 | The audit log names each caller, and never has an event's contents | monitoring.md, The audit log | A key, header or value there | none |
 | P187 | A process accepts only a cluster file whose fingerprint its CA has signed or its settings name. A client that can save no file, or whose files are over a day old, first has a quorum confirm the keys | keys.md, Keeping the cluster file current | A client that believes another cluster, or f+1 old keys | none |
+| P190 | A Kafka transaction's acknowledged records and its consumer's offsets are appended in one block or not at all, and no aborted record is stored. Any gateway's answer to a commit or abort is true, unless it says that the program is fenced. A late request ends no other transaction, and a successor fences a zombie | guarantees.md, A result is appended exactly once; kafka.md, Transactions | An aborted read, a torn transaction, a lost write, or a payment with no result or two | Part: `transactions-are-whole`, for results |
+
+## Several topics, stalls, crowds, searches and shares
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P191 | In a group of several topics, the same lane of all of them has one owner and one epoch. A worker must name them all | guarantees.md, A group's topics have one order; groups.md, Several topics in one order | Two owners or epochs for one lane of two topics; a worker that joins for only some | Part, `topics-keep-one-order`, `one-owner` |
+| P192 | Go workers get such a lane's events by block, then by the topic's place in the group, and then by offset, whoever owns it. Committed offsets are a prefix of that order. No f brokers can change it or hold it up, and a quiet topic delays nothing | The same | An event that is handled before one of an earlier block; a commit that is no prefix; a lane that waits for a quiet topic | `topics-keep-one-order` |
+| P193 | Such topics are split only together, and a key keeps its order across them. A pause covers them all. A group does not begin where it would read across a split that they did not share | groups.md, Several topics in one order | A key's later event first, after a split; a topic that goes on in a paused lane | none |
+| P194 | A Kafka consumer of such a group has a partition in all its topics or in none, and any other subscription is refused | kafka.md, Subscribing | One lane's topics at two consumers; a topic that nobody reads | none |
+| P195 | With no backlog or wide flood, two hostile members delay an event by at most three stall ages. A worker is warned half way to a stall, and keeps lanes that brokers say they sent slowly | guarantees.md, Faults cost only time; groups.md, Stalling and flapping | A longer delay; a lane that is taken unwarned, or for its sources' stated debts | Part, `outages-cost-no-lane` |
+| P196 | A crowd of new workers or producers waits its turn, and costs those that are at work no lane. A producer may wait two minutes for its turn before its timeout begins | guarantees.md, Faults cost only time; protocol.md, Connections | A healthy worker that loses a lane to a crowd; a newcomer that is refused sooner | none. The lab has `join-storm.toml` |
+| P197 | A Kafka look-up by time gives the first record that is stamped at or after that time, however wrong producers' clocks are, and passes no lost event | kafka.md, Reading | An earlier such record; an answer past a lost event | none |
+| P198 | A ledger search that goes on from a `Position` misses no entry, or fails with `ErrHistoryLost` or `ErrTrimmed` | go-client.md, Fencing | An entry that a poll never sees, as after a recovery | none |
+| P199 | A member's relays share its part evenly among its applications, however many producers each has. A capped application's sends wait, and none is lost | guarantees.md, Faults cost only time; overload.md, One application floods | An application that a sibling's flood starves at their relay; a rate past a cap; a send that a cap refuses | none |
+| P200 | One member's connections hold about 1 GiB of a server's memory at most, beside the kernel's buffers | sizing.md, Memory; costs.md | More than that for over a second, at the default settings | none |
 
 ## Where the docs promise less than the brief, or than their own headline
 

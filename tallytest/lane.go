@@ -76,7 +76,7 @@ func (c *Cluster) submit(ctx context.Context, member int, request *wire.GroupReq
 	if err != nil {
 		return nil, err
 	}
-	conn := blocking.Dial(loop.New(), profile, c.machine.Sockets.DialContext, nil, false)
+	conn := blocking.Dial(ctx, loop.New(), profile, c.machine.Sockets.DialContext, nil, false)
 	defer conn.Close()
 	result, err := conn.Submit(ctx, &wire.Request{Op: &wire.Request_Group{Group: request}})
 	if err != nil {

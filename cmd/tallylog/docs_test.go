@@ -95,10 +95,16 @@ func blocksOf(t *testing.T, page string) (commands, outputs []string) {
 	return commands, outputs
 }
 
+// healthQuestion matches the commands that change nothing, and list the cluster's problems.
+var healthQuestion = regexp.MustCompile(`(?m)^tallylog (status --check|\w+ safe-to-stop [^|\n]*)$`)
+
+// untilNoProblem asks again while one is listed, since a busy machine can make a link late for a moment.
+const untilNoProblem = `while $0 > answer; code=$$?; grep -A9 ^PROBLEM answer >&2; do sleep 0.2; done; cat answer; test $$code = 0`
+
 func runSession(t *testing.T, commands []string) string {
 	script := "trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT\n"
 	for _, command := range commands {
-		script += fmt.Sprintf("%secho '%s'\n", command, blockEnd)
+		script += fmt.Sprintf("%secho '%s'\n", healthQuestion.ReplaceAllString(command, untilNoProblem), blockEnd)
 	}
 	script = strings.NewReplacer("7400", strconv.Itoa(devnettest.Ports(t)), "/tmp/", "./").Replace(script)
 

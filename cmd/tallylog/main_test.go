@@ -73,7 +73,7 @@ func scripts() testscript.Params {
 		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"cluster": cluster, "old-cluster": oldCluster, "start": start, "signal": signal, "ends": ends, "durably": durably, "append-period": appendPeriod, "reads-agree": readsAgree,
-			"exits": exits, "eventually": eventually, "capture": capture, "install": install, "replace": replace, "start-previous": startPrevious,
+			"exits": exits, "settles": settles, "eventually": eventually, "capture": capture, "install": install, "replace": replace, "start-previous": startPrevious,
 		},
 	}
 }
@@ -214,10 +214,25 @@ func wantCode(ts *testscript.TestScript, want string, err error) {
 //
 // runs a command again and again, until it succeeds (or with !, fails) and its output matches.
 func eventually(ts *testscript.TestScript, fails bool, args []string) {
+	repeat(ts, args, func(err error) bool { return (err != nil) == fails })
+}
+
+// settles CODE PATTERN COMMAND...
+//
+// is eventually for a command that must end with the code every time. Only its reason
+// may differ for a while, as when a busy machine makes a link late.
+func settles(ts *testscript.TestScript, _ bool, args []string) {
+	repeat(ts, args[1:], func(err error) bool {
+		wantCode(ts, args[0], err)
+		return true
+	})
+}
+
+func repeat(ts *testscript.TestScript, args []string, endedWell func(error) bool) {
 	pattern := regexp.MustCompile("(?m)" + args[0])
 	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
 		err := ts.Exec(args[1], args[2:]...)
-		if (err != nil) == fails && pattern.MatchString(ts.ReadFile("stdout")+ts.ReadFile("stderr")) {
+		if endedWell(err) && pattern.MatchString(ts.ReadFile("stdout")+ts.ReadFile("stderr")) {
 			return
 		}
 		if time.Now().After(deadline) {

@@ -160,6 +160,7 @@ func TestNoHonestBrokerIsCalledALiarAfterARecovery(t *testing.T) {
 			l.RunFor(2 * time.Second)
 			l.apply(l.plan(3))
 			l.Await("every broker votes", 20*time.Second, l.AllVoting)
+			l.Reopen()
 			l.RunFor(5 * time.Second)
 
 			if losesBlocks && !slices.ContainsFunc(slices.Collect(maps.Values(roots)), func(r []*wire.Signed) bool { return couldFrame(l.Keys.Cluster, r) }) {
@@ -281,6 +282,7 @@ func TestARefusedCheckpointLeavesNoChaptersBehind(t *testing.T) {
 			l.wipe(1, 2)
 			l.apply(l.plan(5))
 			l.Await("the five vote", 20*time.Second, l.AllVoting)
+			l.Reopen()
 			core, _ := l.Client(0, identity.Producer)
 			l.producer = nil
 			producer.Open(producer.Config{Client: core}, time.Minute, func(p *producer.Producer, _ error) { l.producer = p })
@@ -359,6 +361,7 @@ func reportGivenUpRoot(t *testing.T, rules identity.Rules, when string) {
 	}
 	l.apply(l.plan(6))
 	l.Await("the six vote", 20*time.Second, l.AllVoting)
+	l.Reopen()
 	if when == "after" {
 		l.RunFor(3 * time.Second) // so that all have executed the recovery
 		l.reportOnce(4, last)     // as it does when it starts, before it hears that it must stop
@@ -430,6 +433,7 @@ func TestAWorkerWhoseGroupWasGivenUpLearnsThatItsEventsWereLost(t *testing.T) {
 			l.wipe(0, 1, 2)
 			l.apply(l.plan(3))
 			l.Await("every broker votes", 20*time.Second, l.AllVoting)
+			l.Reopen()
 			if process.Thaw(); leaves {
 				runner.Leave()
 			}
@@ -572,6 +576,7 @@ func TestAClosedProducersLostBatchCannotBeAppendedAfterARecovery(t *testing.T) {
 			l.wipe(0, 1, 2, 3, 4)
 			l.apply(l.plan(5))
 			l.Await("every broker votes", 30*time.Second, l.AllVoting)
+			l.Reopen()
 			l.RunFor(5 * time.Second)
 			if l.endOfSecondLane(bank) == 0 {
 				pay(func() {})
@@ -616,7 +621,7 @@ func TestAProducerIsToldIfARecoveryKeptItsBatchAtAnotherOffset(t *testing.T) {
 		l.RunFor(20 * time.Second)
 
 		var kept *wire.EventFacts
-		core, _ := l.Client(1, identity.Reader)
+		core, _ := l.Client(1, identity.Reader|identity.Admin) // the cluster is still closed
 		asked := &wire.Query{Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: 1, Lane: 1}}}
 		query.NewClient(core).Ask(asked, time.Second, func(a *wire.Attested, _ error) { kept = a.GetAnswer().GetEvent() })
 		l.RunFor(2 * time.Second)
@@ -907,7 +912,7 @@ func proveUndoneLock(t *testing.T, further bool) {
 }
 
 func (l *loaded) proveSecondEvent(height uint64) *wire.EventProof {
-	core, _ := l.Client(1, identity.Reader)
+	core, _ := l.Client(1, identity.Reader|identity.Admin) // the cluster may be closed
 	p, asked := &wire.EventProof{}, &wire.Query{Height: height, Attest: true, Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: 1, Offset: 1}}}
 	query.NewClient(core).Ask(asked, 2*time.Second, func(a *wire.Attested, _ error) { p.Event, p.Opening = a, core.Era().Opening })
 	l.RunFor(3 * time.Second)
@@ -978,7 +983,7 @@ func TestAReaderThatTookAnEventFromALockThatAnUndoneRecoveryDecidedIsTold(t *tes
 	var taken []fetch.Event
 	var failure error
 	l.undoLock(t, true, func() { l.append(2, 50*time.Millisecond) }, func(uint64) {
-		core, _ := l.Client(1, identity.Reader)
+		core, _ := l.Client(1, identity.Reader|identity.Admin) // the cluster is closed
 		reader := fetch.NewReader(core, 1, []fetch.Span{{From: 1, To: math.MaxUint64}})
 		var next func([]fetch.Batch, error)
 		next = func(batches []fetch.Batch, err error) {
@@ -1044,6 +1049,7 @@ func (u *untoldLoss) recoverFromLaggards() {
 	u.RunFor(2 * time.Second)
 	u.apply(u.plan(5))
 	u.Await("every broker votes", 20*time.Second, u.AllVoting)
+	u.Reopen()
 	u.RunFor(30 * time.Second)
 }
 

@@ -47,10 +47,13 @@ func (l *loaded) flipAnotherBitInEach(value string) {
 
 // flipInFrame damages the frame around a value, from some byte of that on.
 func (l *loaded) flipInFrame(value string, from int) {
-	l.flipNear(value, func(name string, before []byte) int {
-		tag, _ := strconv.ParseUint(name[strings.LastIndex(name, "-")+1:], 16, 64)
-		return bytes.LastIndex(before, binary.LittleEndian.AppendUint64(nil, tag)) + from
-	})
+	l.flipNear(value, func(name string, before []byte) int { return frameStart(name, before) + from })
+}
+
+// frameStart finds the last frame that begins in some first bytes of a file.
+func frameStart(name string, before []byte) int {
+	tag, _ := strconv.ParseUint(name[strings.LastIndex(name, "-")+1:], 16, 64)
+	return bytes.LastIndex(before, binary.LittleEndian.AppendUint64(nil, tag))
 }
 
 // flipNear damages another byte at each broker, and restarts all. first is given the file with the value, up to that.
@@ -176,17 +179,38 @@ func TestABundleThatIsInNoChapterYetIsSplicedToo(t *testing.T) {
 
 func TestSuchABundleOutlivesDamageToEachCopysLabel(t *testing.T) { damageNewestFrame(t, 20) }
 
+func TestSuchABundleOutlivesDamageToEachCopysTag(t *testing.T) { damageNewestFrame(t, 0) }
+
+func TestSuchABundleOutlivesDamageToEachCopysLength(t *testing.T) { damageNewestFrame(t, 8) }
+
 // Without its tag, a frame looks like one that was left in a file which is being used again.
-func TestSuchABundleOutlivesDamageToEachCopysTag(t *testing.T) {
+func TestSuchABundleOutlivesTheLossOfEachCopysWholeTag(t *testing.T) {
 	known.Bug(t)
-	damageNewestFrame(t, 0)
+	l, want := withNewestFrame(t)
+	for id, n := range l.Nodes {
+		n.Kill()
+		name := n.Machine.Disk.Find([]byte(want[3]))
+		data, _ := disk.ReadFile(n.Machine.Disk.Mount(), name)
+		before, _, _ := bytes.Cut(data, []byte(want[3]))
+		for i := range 8 {
+			n.Machine.Disk.FlipBit(name, int64(frameStart(name, before)+i))
+		}
+		l.Restart(wire.Seat(id))
+	}
+	l.RunFor(time.Minute)
+	l.expectOther(want)
 }
 
-func damageNewestFrame(t *testing.T, from int) {
+func withNewestFrame(t *testing.T) (*loaded, []string) {
 	l, want := withOneChapter(t)
 	want = append(want, "the newest event")
 	l.appendOthers(want[3:])
 	l.RunFor(100 * time.Millisecond)
+	return l, want
+}
+
+func damageNewestFrame(t *testing.T, from int) {
+	l, want := withNewestFrame(t)
 	l.flipInFrame(want[3], from)
 	l.expectOther(want)
 }

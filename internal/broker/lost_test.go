@@ -133,6 +133,7 @@ func (l *loaded) recoverFrom(backup *simhost.Machine) {
 	l.RunFor(10 * time.Second)
 	l.apply(l.plan(3))
 	l.Await("every broker votes", time.Minute, l.AllVoting)
+	l.Reopen()
 }
 
 // One step has two holes in a lane, so no hash of the seal's leads to the events between them.

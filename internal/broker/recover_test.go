@@ -326,6 +326,7 @@ func TestNoEraOpensUntilAQuorumCanExecuteUpToIt(t *testing.T) {
 	l.RunFor(2 * time.Second)
 	l.apply(l.plan(3))
 	l.Await("every broker votes", 30*time.Second, l.AllVoting)
+	l.Reopen()
 	if !l.append(2000, 20*time.Second) {
 		t.Fatal("nothing is acknowledged after the recovery")
 	}
@@ -421,8 +422,9 @@ func TestStoresFollowTheConfigurationThatARecoveryKept(t *testing.T) {
 				c.Settings = keepAll()
 				identitytest.Stores(1)(c)
 			})
+			base := l.Keys.Cluster
 			withTopic := func(name string) *wire.Cluster {
-				next, all := control.Unchanged(l.Keys.Cluster), l.Keys.Cluster.Topic(1).Writers
+				next, all := control.Unchanged(base), l.Keys.Cluster.Topic(1).Writers
 				next.Topics = append(next.Topics, &wire.Topic{Id: 2, Name: name, Lanes: 1, Writers: all, Readers: all})
 				return next
 			}
@@ -444,22 +446,29 @@ func TestStoresFollowTheConfigurationThatARecoveryKept(t *testing.T) {
 			l.RunFor(2 * time.Second)
 			l.apply(l.plan(3))
 			l.Await("every broker votes", 20*time.Second, l.AllVoting)
+			l.Reopen()
 			l.RunFor(3 * time.Second)
 
 			thief, _ := l.Client(1, identity.Reader)
+			reads := func() bool {
+				read := false
+				fetch.NewReader(thief, 1, []fetch.Span{{To: 1}}).Next(func(batches []fetch.Batch, _ error) { read = len(batches) > 0 })
+				return l.RunUntil(10*time.Second, func() bool { return read })
+			}
+			if !reads() {
+				t.Fatal("the stores have not taken the reopening, which has the number of the version that was given up")
+			}
 			admin, _ := l.Client(1, identity.Admin)
 			revoke := &wire.Revoke{Serials: [][]byte{thief.Credential.Peer.Serial[:]}}
 			if l.request(admin, &wire.Request{Op: &wire.Request_Revoke{Revoke: revoke}}, 5*time.Second) == nil {
 				t.Fatal("the revocation is not acknowledged")
 			}
-			l.RunFor(5 * time.Second)
-			read := false
-			fetch.NewReader(thief, 1, []fetch.Span{{To: 1}}).Next(func(batches []fetch.Batch, _ error) { read = len(batches) > 0 })
-			if l.RunUntil(10*time.Second, func() bool { return read }) {
+			if l.RunFor(5 * time.Second); reads() {
 				t.Error("a revoked key reads events")
 			}
 
 			// An error that stops a store fails the test.
+			base = l.inForce()
 			next := withTopic("kept")
 			l.Carry(next, 0, 1, 2)
 			next = withTopic("kept")

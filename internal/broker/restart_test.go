@@ -278,6 +278,7 @@ func (l *loaded) apply(plan *recovery.Plan) (refusals []error) {
 func (l *loaded) expectRecovered(ids ...wire.Seat) {
 	l.t.Helper()
 	l.Await("every broker votes", 20*time.Second, l.AllVoting)
+	l.Reopen()
 	if l.acked++; !l.append(2000, 20*time.Second) {
 		l.t.Fatal("nothing is acknowledged after the recovery")
 	}

@@ -34,7 +34,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: stores,
 		Lacking: b.repair.Lacking(), WholeIn: int64(refill), ScrubbedIn: int64(scrub), Unreached: b.stores.Unreached(),
 	}
-	status.RetentionPaused = identity.RetentionPaused(b.cfg.Trust.Cluster())
+	status.AwaitsReopening = identity.AwaitsReopening(b.cfg.Trust.Cluster())
 	status.FormerCa = b.cfg.Credential.Current().Peer.Issuer != b.cfg.Trust.Cluster().Issuer(b.cfg.Notary.Member)
 	if doubts := b.lastRecoveries(); status.Rules >= uint32(identity.FourthRules) && len(doubts.Listed()) < len(doubts) {
 		status.Unlisted = doubts[0].GetTerm()
@@ -111,6 +111,14 @@ func (b *Broker) Figures() *state.Figures {
 	f, self := *o.latest, b.cfg.Trust.Cluster().Member(b.cfg.Notary.Member).GetName()
 	f.Groups = slices.DeleteFunc(slices.Clone(f.Groups), func(g group.Figures) bool { return cmp.Or(identity.OwnerOf(g.Name), self) != self })
 	return &f
+}
+
+// commits returns where the groups stood at the latest figures.
+func (b *Broker) commits() []group.Commits {
+	if o := b.outlook.Load(); o != nil {
+		return o.latest.Commits
+	}
+	return nil
 }
 
 // Rejections counts the events that a group has rejected while this broker served.

@@ -47,6 +47,8 @@ var (
 	ErrClosed   = errors.New("closed")
 
 	ErrHistoryLost = errors.New("a recovery gave up history that this client had seen")
+	// ErrAwaitsReopening passes once members have voted, so whatever waits out an outage waits for that too.
+	ErrAwaitsReopening = errors.New("the cluster is closed after a recovery")
 	// ErrSessionIdled comes with ErrNotFound when it is the producer's session that is gone, and nothing that was sent is at fault.
 	ErrSessionIdled = errors.New("a new producer may send the same events")
 )
@@ -60,7 +62,8 @@ var causes = map[wire.Refusal_Code]error{
 	wire.Refusal_CONFLICT:  ErrConflict,
 	wire.Refusal_TRIMMED:   ErrTrimmed,
 
-	wire.Refusal_HISTORY_LOST: ErrHistoryLost,
+	wire.Refusal_HISTORY_LOST:     ErrHistoryLost,
+	wire.Refusal_AWAITS_REOPENING: ErrAwaitsReopening,
 }
 
 // RefusalError returns an error that matches ErrRefused and the refusal's cause,

@@ -28,14 +28,14 @@ func (c *Client) mayRest() bool {
 		return cluster.PrivateUnder(cluster.Rules(), t) && cluster.MayWrite(c.Credential.Member, wire.TopicID(t.Id)) && c.Credential.Peer.Denial(identity.KindTopic, t.Name) == nil
 	})
 	hasGroups := slices.ContainsFunc(c.brokers, func(b *broker) bool { return b.own > 0 })
-	return !encrypts && !hasGroups && len(c.calls)+len(c.polls)+len(c.queries) == 0 && c.IsCurrent() && c.Loop.Now().Sub(c.troubled) > waryFor
+	return !encrypts && !hasGroups && len(c.calls)+len(c.polls)+len(c.queries)+len(c.waiters) == 0 && c.IsCurrent() && c.Loop.Now().Sub(c.troubled) > waryFor
 }
 
 func (c *Client) tick() {
 	if quorum.Count(c.brokers, isUp) >= c.Trust.Cluster().Witnesses() {
 		c.welcomed = c.Loop.Now()
 	}
-	if slices.ContainsFunc(c.brokers, isHungUp) {
+	if wakeWaiters(c); slices.ContainsFunc(c.brokers, isHungUp) {
 		c.replaceWitness()
 		return
 	}

@@ -85,8 +85,8 @@ func topicKeyChanges(old, next *wire.Cluster) (changes []Difference) {
 func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 	all := map[string]map[string]string{"cluster": fields(SettingsOf(c.Settings))}
 	all["cluster"]["rules"] = fmt.Sprint(identity.RulesOf(c))
-	if era := c.Settings.GetRetentionResumedIn(); era != 0 {
-		all["cluster"]["retention_resumed_in_era"] = fmt.Sprint(era)
+	if era := c.Settings.GetReopenedIn(); era != 0 {
+		all["cluster"]["reopened_in_era"] = fmt.Sprint(era)
 	}
 	all["roster"] = rosterFields(whole, c.Roster)
 	for _, m := range c.Members {

@@ -134,7 +134,7 @@ func TestARecoveryTakesEachFieldFromTheNewestKeysOrFromTheKeptBlock(t *testing.T
 		"VotedRejection": {"lane", "offset", "reason"},
 		"Settings": {
 			"retention_age", "retention_bytes", "checkpoint_bytes", "batches_per_second", "max_workers", "max_joins_per_minute", "max_producers", "max_streams",
-			"retention_resumed_in",
+			"reopened_in",
 		},
 	}
 	backup := fullest(t)

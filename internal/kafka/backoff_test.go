@@ -14,7 +14,7 @@ import (
 
 // librdkafka hangs up whenever a record expires unanswered, and then sends those that are next to expire.
 func TestKcatStoresWhatItIsGivenAfterAnOutageOfASlowCluster(t *testing.T) {
-	known.Bug(t)
+	known.Race(t)
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 4}, quietly, func(r *rig) { r.distance = time.Second })
 	kcat := exec.CommandContext(t.Context(), "kcat", "-P", "-E", "-b", r.address, "-t", topic, "-K", ":",

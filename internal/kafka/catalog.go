@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
+	"github.com/tallyway/tallylog/internal/kafka/stamps"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -31,7 +32,7 @@ type topic struct {
 	counts atomic.Pointer[[]uint32] // of lanes: the present one, and then all that it may have had
 	ranges cached[[]tallylog.LaneRange]
 	fences cached[[]*fence]
-	stamps stamps
+	stamps stamps.Index
 }
 
 func (t *topic) lanes() int32 { return int32((*t.counts.Load())[0]) }

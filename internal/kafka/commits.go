@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -16,39 +17,41 @@ import (
 	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
 
-// offsetCommit answers once the group has accepted the offsets.
-func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *kmsg.OffsetCommitResponse) error {
+// offsetCommit promises an answer, for when the group has accepted the offsets.
+func (c call) offsetCommit(_ context.Context, q *kmsg.OffsetCommitRequest, r *kmsg.OffsetCommitResponse) error {
 	member, err := c.find(q.Group, q.MemberID)
 	if err != nil {
 		return c.survivable(q, err)
 	}
-	defer c.attend(member)()
-	commits := map[*kmsg.OffsetCommitResponseTopicPartition]*consumer.Commit{}
-	late := map[int32]uint64{}
+	attended := c.attend(member)
+	commits, lanes := map[*kmsg.OffsetCommitResponseTopicPartition]*consumer.Commit{}, 0
 	for _, asked := range q.Topics {
 		answers := make([]kmsg.OffsetCommitResponseTopicPartition, len(asked.Partitions))
-		r.Topics = append(r.Topics, kmsg.OffsetCommitResponseTopic{Topic: asked.Topic, Partitions: answers})
+		r.Topics, lanes = append(r.Topics, kmsg.OffsetCommitResponseTopic{Topic: asked.Topic, Partitions: answers}), lanes+1+len(answers)
 		for i, p := range asked.Partitions {
 			strand, _ := consumer.Strand(member.Topics, asked.Topic, p.Partition)
 			commit, err := c.startCommit(member, q.Generation, asked.Topic, p)
 			if answers[i].Partition, answers[i].ErrorCode = p.Partition, c.code(ofGroups, c.survivable(q, err)); err == nil {
 				commits[&answers[i]] = commit
-				c.noteSeek(q, strand, p, commit.Behind)
-			} else if errors.Is(err, groups.ErrNotOwner) {
-				late[strand] = uint64(p.Offset)
+				c.noteSeek(strand, p, commit.Behind)
 			}
 		}
 	}
-	if member.NoteCommit(late); member.Crawls() {
+	if member.Crawls() {
 		c.warn("a consumer commits after each event, so it handles only one for each block: in kafka-go, set CommitInterval",
 			"client", c.clientID, "from", c.origin, "group", q.Group)
 	}
 	// The client's heartbeats queue behind this request, and it gives up its lanes if none is answered for its session.
-	ctx, cancel := context.WithTimeout(ctx, member.Session/2)
-	defer cancel()
-	for a, commit := range commits {
-		a.ErrorCode = c.code(ofGroups, c.survivable(q, cmp.Or(commit.Wait(ctx), c.catalog.accepted())))
-	}
+	deadline, answered := time.Now().Add(min(member.Session/2, c.Timeout)), member.AwaitCommit()
+	c.promised = promise{lanes, func() {
+		defer attended()
+		defer answered()
+		ctx, cancel := context.WithDeadline(c.link, deadline)
+		defer cancel()
+		for a, commit := range commits {
+			a.ErrorCode = c.code(ofGroups, c.survivable(q, cmp.Or(commit.Wait(ctx), c.catalog.accepted())))
+		}
+	}}
 	return nil
 }
 
@@ -82,7 +85,7 @@ func (c call) offsetFetch(ctx context.Context, q *kmsg.OffsetFetchRequest, r *km
 	for _, asked := range q.Groups {
 		if !seen[asked.Group] {
 			seen[asked.Group] = true
-			topics, err := c.committed(ctx, asked)
+			topics, err := txnCall{c}.stableOffsets(ctx, q, asked)
 			r.Groups = append(r.Groups, kmsg.OffsetFetchResponseGroup{Group: asked.Group, Topics: topics, ErrorCode: c.code(ofGroups, err)})
 		}
 	}
@@ -95,7 +98,7 @@ func (c call) offsetFetchOfOne(ctx context.Context, q *kmsg.OffsetFetchRequest, 
 	for _, t := range q.Topics {
 		asked.Topics = append(asked.Topics, kmsg.OffsetFetchRequestGroupTopic{Topic: t.Topic, Partitions: t.Partitions})
 	}
-	topics, err := c.committed(ctx, asked)
+	topics, err := txnCall{c}.stableOffsets(ctx, q, asked)
 	for _, t := range topics {
 		answers := kmsg.OffsetFetchResponseTopic{Topic: t.Topic}
 		for _, p := range t.Partitions {

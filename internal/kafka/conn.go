@@ -19,6 +19,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/account"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
+	"github.com/tallyway/tallylog/internal/kafka/quirks"
 )
 
 const (
@@ -29,14 +30,15 @@ const (
 	// transferTimeout bounds a handshake, and the reading or writing of one message.
 	transferTimeout = 30 * time.Second
 	idleTimeout     = 10 * time.Minute
-	// keptBuffer is the most that a connection keeps of a buffer between uses.
+	// keptBuffer is the largest buffer that is used again.
 	keptBuffer = 8 << 20
 )
 
 var errProtocol = errors.New("not a request that can be answered")
 
 // conn is one client's connection. One goroutine reads requests and starts appends, so
-// that many are under way at once. Another does all else, in the order of the requests.
+// that many are under way at once. Another does all else, in the order of the requests,
+// but leaves it to a third to wait for commits.
 type conn struct {
 	*Gateway
 	number  uint64
@@ -48,9 +50,13 @@ type conn struct {
 	turns   chan turn
 	spacing spacing
 
-	stopping context.Context // ends when the gateway is to read no more requests
-	produces atomic.Bool     // a produce request has been read
-	orderly  atomic.Bool     // its end is not to be a reset
+	stopping  context.Context // ends when the gateway is to read no more requests
+	afterlife context.Context // of its numbered batches
+	giveUp    func()          // ends that
+	producer  int64           // of the last of those, under the lock of senders
+	appending sync.WaitGroup  // requests that want answers
+	produces  atomic.Bool     // a produce request has been read
+	orderly   atomic.Bool     // its end is not to be a reset
 
 	// These belong to the reading goroutine.
 	appends      *appender.Conn
@@ -66,6 +72,7 @@ type conn struct {
 	retried    retriedCommits
 	turnedBack bool
 	answered   time.Time
+	promised   promise // by the handler that has just run, if it has a keep
 	fetches    *fetches
 	walk       walk
 }
@@ -73,14 +80,13 @@ type conn struct {
 // call is one request's context.
 type call struct {
 	*conn
+	quirks.Quirks
 	clientID string
-	sharedID bool   // that is its library's default
-	software string // its library's name, if that had been given
-	release  string // and its version
 }
 
 // turn is a request that awaits its answer. If that is nil, none is sent.
 type turn struct {
+	key         kmsg.Key
 	correlation int32
 	answer      func(context.Context) kmsg.Response
 }
@@ -107,6 +113,8 @@ func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 	defer g.connections.Release(1)
 	g.metrics.connections.Inc()
 	defer g.metrics.connections.Dec()
+	c.afterlife, c.giveUp = context.WithCancel(ctx)
+	defer c.giveUp()
 	c.appends = c.appender.NewConn()
 	go func() {
 		defer hangUp()
@@ -121,11 +129,11 @@ func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 		c.ignoreRequests()
 	}()
 	c.fetches = newFetches(c.Clients, g.backlogs)
-	defer c.fetches.close()
 	c.answerRequests(hangUp)
+	c.fetches.close()
 	c.tellOfHangUp()
 	c.linger()
-	c.appends.Close()
+	c.finishAppends()
 }
 
 // greet admits the client, and learns who it is and where it should find the gateway.
@@ -226,11 +234,11 @@ func (c *conn) readRequest(ctx context.Context, r io.Reader, key kmsg.Key, size 
 		return turn{}, fmt.Errorf("%w: Kafka has no API %d", errProtocol, key)
 	}
 	request.SetVersion(b.Int16())
-	t, call := turn{correlation: b.Int32()}, call{conn: c, software: c.givenName, release: c.givenVersion}
+	t, call := turn{key: key, correlation: b.Int32()}, call{conn: c}
 	if id := b.NullableString(); id != nil {
 		call.clientID = *id
 	}
-	call.sharedID = sharedClientID.MatchString(call.clientID)
+	call.Quirks = quirks.Of(quirks.Client{ID: call.clientID, Software: c.givenName, Release: c.givenVersion, Key: key, Version: request.GetVersion()})
 	if request.IsFlexible() {
 		kmsg.SkipTags(&b)
 	}
@@ -240,56 +248,6 @@ func (c *conn) readRequest(ctx context.Context, r io.Reader, key kmsg.Key, size 
 	var err error
 	t.answer, err = call.begin(ctx, request, b.Src)
 	return t, err
-}
-
-// answerRequests returns once the reading goroutine has passed on its last request.
-func (c *conn) answerRequests(hangUp func()) {
-	var out []byte
-	for t, ok := c.nextTurn(); ok; t, ok = c.nextTurn() {
-		if c.link.Err() != nil {
-			continue
-		}
-		ctx, cancel := context.WithTimeout(c.link, c.Timeout)
-		response := t.answer(ctx)
-		cancel()
-		if response == nil {
-			continue
-		}
-		out = appendResponse(out[:0], t.correlation, response)
-		_ = c.socket.SetWriteDeadline(time.Now().Add(transferTimeout))
-		if _, err := c.socket.Write(out); err != nil {
-			hangUp()
-		} else if kmsg.Key(response.Key()) != kmsg.ApiVersions { // which clients do not count
-			c.endInOrder()
-		}
-		c.answered = time.Now()
-		if cap(out) > keptBuffer {
-			out = nil
-		}
-	}
-}
-
-// nextTurn tidies after a client that stops fetching meanwhile.
-func (c *conn) nextTurn() (t turn, ok bool) {
-	for {
-		select {
-		case t, ok = <-c.turns:
-			return t, ok
-		case <-c.fetches.idle.Done():
-			c.fetches.close()
-		}
-	}
-}
-
-func appendResponse(b []byte, correlation int32, response kmsg.Response) []byte {
-	b = kbin.AppendInt32(kbin.AppendInt32(b, 0), correlation)
-	// A client must be able to read the versions before it knows any.
-	if response.IsFlexible() && kmsg.Key(response.Key()) != kmsg.ApiVersions {
-		b = append(b, 0) // no tags
-	}
-	b = response.AppendTo(b)
-	binary.BigEndian.PutUint32(b, uint32(len(b)-4))
-	return b
 }
 
 // drop closes the connection, which is how Kafka refuses what it cannot answer.

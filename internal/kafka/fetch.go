@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -14,11 +13,10 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
-	"github.com/tallyway/tallylog/internal/kafka/records"
 )
 
 const (
-	// maxFetchBytes keeps an answer within the buffers that a connection reuses.
+	// maxFetchBytes keeps an answer within the buffers that are used again.
 	maxFetchBytes = keptBuffer / 2
 	// endsPatience bounds the wait for the cluster in a fetch that names no wait of its own.
 	endsPatience = 2 * time.Second
@@ -43,47 +41,68 @@ type wanted struct {
 	answer      *kmsg.FetchResponseTopicPartition
 }
 
-// fetch answers as soon as any lane has events.
+// fetching is a call that is a fetch.
+type fetching struct{ call }
+
 func (c call) fetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResponse) error {
-	switch {
-	case q.Version < firstFetchOfBatches:
+	if q.Version < firstFetchOfBatches {
 		return fmt.Errorf("fetching needs a client of Kafka 0.11 or later: %w", kerr.UnsupportedVersion)
-	case q.SessionEpoch > 0:
-		r.ErrorCode = kerr.FetchSessionIDNotFound.Code
+	}
+	trim, refusal := c.fetches.session.Expand(q)
+	if r.ErrorCode = refusal; refusal != 0 {
 		return nil
 	}
-	wait := waitOf(q)
+	var fetchers []consumer.Alike
+	for _, t := range q.Topics {
+		fetchers = append(fetchers, c.consumers.Of(c.caller(), t.Topic))
+	}
+	answered := consumer.AwaitRecords(fetchers)
+	answered(fetching{c}.fill(ctx, q, r))
+	trim(r)
+	return nil
+}
+
+// fill answers as soon as the lanes have as many bytes as the client waits for. It returns the count of records.
+func (c fetching) fill(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResponse) (served int) {
+	wait, limit := waitOf(q), min(int(q.MaxBytes), maxFetchBytes)
 	if c.walk.underWay() {
 		wait = 0
 	}
 	waiting, stop := context.WithTimeout(ctx, wait)
 	defer stop()
 	lanes, failed := c.planFetch(ctx, q, r)
-	if c.turnBack(q, lanes) {
-		return nil
+	if c.turnBack(lanes) {
+		return 0
 	}
 	defer c.fetches.begin(lanes)()
 	var gapOver <-chan time.Time
-	for {
-		switch served, failure, gap := c.gather(lanes, min(int(q.MaxBytes), maxFetchBytes)); {
-		case served:
-			return nil
-		case failure || failed:
+	for over := false; ; {
+		stocks, failure, gap := c.gather(lanes)
+		if failed = failed || failure; len(stocks) > 0 && (over || failed || suffice(stocks, min(int(q.MinBytes), limit))) {
+			served = c.serve(stocks, limit)
+		}
+		switch {
+		case served > 0 || over:
+			return served
+		case failed:
 			// Clients ask again at once, so they would report it thousands of times.
 			select {
 			case <-time.After(failurePause):
 			case <-waiting.Done():
 			}
-			return nil
+			return 0
 		case gap && gapOver == nil:
 			gapOver = time.After(gapPause)
 		}
 		select {
 		case <-c.fetches.woken:
+			continue
 		case <-gapOver:
-			return nil
 		case <-waiting.Done():
-			return nil
+		}
+		// What was held back must be looked at again, since a lane may have been lost meanwhile.
+		if over = true; len(stocks) == 0 {
+			return 0
 		}
 	}
 }
@@ -97,7 +116,7 @@ func waitOf(q *kmsg.FetchRequest) time.Duration {
 }
 
 // planFetch gives each lane an empty answer, and returns those that can be read.
-func (c call) planFetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResponse) (lanes []wanted, failed bool) {
+func (c fetching) planFetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResponse) (lanes []wanted, failed bool) {
 	came, wait := time.Now(), cmp.Or(waitOf(q), endsPatience)
 	waiting, stop := context.WithTimeout(ctx, wait)
 	defer stop()
@@ -140,7 +159,7 @@ func (c call) planFetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.Fetch
 }
 
 // lanesOf returns those that a fetch names, if they exist.
-func (c call) lanesOf(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResponse) (lanes []wanted, failed bool) {
+func (c fetching) lanesOf(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResponse) (lanes []wanted, failed bool) {
 	for _, asked := range q.Topics {
 		answers := make([]kmsg.FetchResponseTopicPartition, len(asked.Partitions))
 		r.Topics = append(r.Topics, kmsg.FetchResponseTopic{Topic: asked.Topic, Partitions: answers})
@@ -162,7 +181,7 @@ func (c call) lanesOf(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchRe
 	return lanes, failed
 }
 
-// reach says that a lane reaches at least an offset. With no transactions, all of it is stable.
+// reach says that a lane reaches at least an offset. No open transaction's record is stored, so all of it is stable.
 // A stale end is given as unknown. An error would do too, but kafka-go hands that to its program.
 func (w wanted) reach(end uint64) {
 	if !w.stale {
@@ -171,116 +190,6 @@ func (w wanted) reach(end uint64) {
 	}
 }
 
-func (c call) claim(w wanted) consumer.Claim {
+func (c fetching) claim(w wanted) consumer.Claim {
 	return c.consumers.Of(c.caller(), w.topic.name).Claim(int32(w.lane), w.offset, c.fetches.woken)
-}
-
-// gather puts what is at hand in the answers.
-func (c call) gather(lanes []wanted, limit int) (served, failure, gap bool) {
-	f := c.fetches
-	f.batches = f.batches[:0]
-	sent := map[*topic]int{}
-	group, allowSkips := "", false
-	for _, w := range lanes {
-		claim := c.claim(w)
-		if claim.Standing == groups.Lapsed {
-			continue
-		}
-		var events []tallylog.Record
-		if claim.Group != "" && claim.Group != group {
-			group, allowSkips = claim.Group, c.catalog.allowsSkips(claim.Group)
-		}
-		admitted, err := claim.Admit(c.number, allowSkips)
-		switch {
-		case admitted:
-			events, err = c.eventsFor(w, claim)
-		case err == nil:
-			gap = true
-			continue
-		default:
-			err = fmt.Errorf("offset %d of lane %d: %w. Give a reader a client.id of its own, or let a consumer seek by 'tallylog group update %s --allow-skips': %w",
-				w.offset, w.lane, err, claim.Group, unreadable)
-		}
-		if len(events) > 0 {
-			events, err = c.permitted(w, claim, events)
-		}
-		if err != nil {
-			w.answer.ErrorCode, failure = c.code(ofTopics, err), true
-			continue
-		}
-		if claim.Source == nil && w.offset > w.end && len(events) == 0 {
-			continue
-		}
-		// A program compares events with the end to see whether it has read all, so it gets none with no end.
-		var count int
-		w.reach(w.offset + uint64(len(events)))
-		events = events[:min(len(events), max(claim.Portion-sent[w.topic], 0))]
-		start := len(f.batches)
-		if len(events) > 0 && !w.stale && (start == 0 || start < limit) {
-			f.batches, count = records.Append(f.batches, events, min(w.limit, limit-start))
-		}
-		if claim.Send(c.number, allowSkips, count) && count > 0 {
-			w.answer.RecordBatches, served = f.batches[start:], true
-			f.endsOf(w.topic).pass(w.lane, count)
-			if held := f.tickets[w.topic]; held != nil && w.offset < w.end {
-				held.used = true
-			}
-			sent[w.topic] += count
-			c.metrics.served.Add(float64(count))
-		}
-	}
-	for t, count := range sent {
-		c.consumers.Of(c.caller(), t.name).Served(count)
-	}
-	return served, failure, gap
-}
-
-// permitted cuts some events short where the fetch's group must stop, since they may not have come from its worker.
-func (c call) permitted(w wanted, claim consumer.Claim, events []tallylog.Record) ([]tallylog.Record, error) {
-	left, grouped := claim.Left, true
-	if claim.Standing == groups.Outside {
-		left, grouped = c.leftToStray(w)
-	}
-	events = events[:min(uint64(len(events)), left)]
-	if claim.Behind {
-		var err error
-		if events, err = c.shortOfRejected(w, claim.Group, events); err != nil {
-			return nil, err
-		}
-	}
-	// A group leaves those to a member that can open them.
-	if i := slices.IndexFunc(events, func(r tallylog.Record) bool { return errors.Is(r.Err, tallylog.ErrForOthers) }); grouped && i >= 0 {
-		if i == 0 && claim.Standing == groups.Owner {
-			return nil, events[0].Err
-		}
-		events = events[:i]
-	}
-	if len(events) == 0 && claim.Standing == groups.Outside {
-		c.fetches.again.Reset(strayPoll)
-	}
-	return events, c.catalog.accepted()
-}
-
-// eventsFor returns a lane's events at hand. They come from a consumer's worker if one has them, and otherwise from a reader.
-func (c call) eventsFor(w wanted, claim consumer.Claim) ([]tallylog.Record, error) {
-	if l := claim.Source; l != nil {
-		events, err := l.Peek(w.offset)
-		if l.Lost() || errors.Is(err, tallylog.ErrInvalid) { // or another fetch has just moved it
-			c.fetches.wake()
-			return nil, nil
-		}
-		return events, err
-	}
-	switch {
-	case c.onlyWorks && claim.Passed != nil:
-		claim.Passed.Rewind()
-		return nil, nil
-	case c.onlyWorks:
-		claim.SendBack() // if the fetch is a consumer's, it would wait for ever
-		return nil, errNoReader
-	case !claim.Uncommitted && !c.fetches.hasRoom(w):
-		// A consumer that has gone back must not wait for readers' turns, or it would lose its lane.
-		return nil, nil
-	}
-	return c.fetches.read(w)
 }

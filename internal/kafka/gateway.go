@@ -45,10 +45,12 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
+	"github.com/tallyway/tallylog/internal/kafka/coordinator"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -91,12 +93,14 @@ type Config struct {
 type Gateway struct {
 	Config
 	*shared
-	onlyWorks bool // its certificate has the role worker, and not reader
-	catalog   *catalog
-	appender  *appender.Appender
-	consumers *consumer.Registry
-	starts    *lru.Cache[callerLane, uint64]  // the offsets that callers have last looked up, other than ends
-	untold    *lru.Cache[consumer.Key, error] // why their joins were refused
+	onlyWorks    bool // its certificate has the role worker, and not reader
+	catalog      *catalog
+	appender     *appender.Appender
+	consumers    *consumer.Registry
+	transactions *coordinator.Coordinator
+	senders      senders
+	starts       *lru.Cache[callerLane, uint64]  // the offsets that callers have last looked up, other than ends
+	untold       *lru.Cache[consumer.Key, error] // why their joins were refused
 }
 
 // shared is what the Gateways of one listener have in common.
@@ -107,19 +111,22 @@ type shared struct {
 	metrics    metrics
 	lobby      transport.Lobby
 	backlogs   *backlogRoom
-	accepted   atomic.Uint64 // connections
-	voted      sync.Map      // for the catalogs
+	readAhead  tallylog.HolderMemory // of all consumers
+	accepted   atomic.Uint64         // connections
+	voted      sync.Map              // for the catalogs
 
-	requestMemory, heldMemory        *budget
-	connections, producing, decoding *semaphore.Weighted
-	warnings                         *rate.Limiter
+	requestMemory, heldMemory, transactionMemory *budget
+	connections, producing, decoding             *semaphore.Weighted
+	warnings                                     *rate.Limiter
 }
 
 func (s *shared) add(user string, config Config) *Gateway {
-	g := &Gateway{Config: config, shared: s, catalog: newCatalog(config, &s.voted), consumers: consumer.NewRegistry(config.Clients)}
+	g := &Gateway{Config: config, shared: s, catalog: newCatalog(config, &s.voted), consumers: consumer.NewRegistry(config.Clients, &s.readAhead)}
 	g.starts, _ = lru.New[callerLane, uint64](maxStarts) // it fails only for no size
 	g.untold, _ = lru.New[consumer.Key, error](maxUntold)
+	g.senders.last = map[int64]sender{}
 	g.appender = appender.New(config.Clients, g.catalog.accepted)
+	g.transactions = newCoordinator(g, user)
 	roles := blocking.Of(config.Clients.Any()).Core.Credential.Peer.Roles
 	g.onlyWorks = roles.Has(identity.Worker) && !roles.Has(identity.Reader)
 	s.asUser[user] = g
@@ -132,7 +139,7 @@ func New(config Config) (*Gateway, error) {
 		asUser: map[string]*Gateway{}, lobby: transport.NewLobby(), backlogs: newBacklogRoom(), started: time.Now(),
 		connections: semaphore.NewWeighted(maxConnections), requestMemory: newBudget(maxRequestMemory), heldMemory: newBudget(maxRequestMemory),
 		producing: semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
-		warnings: rate.NewLimiter(1, 10),
+		transactionMemory: newBudget(maxTransactionMemory), warnings: rate.NewLimiter(1, 10),
 	}
 	g := s.add("", config)
 	for name, user := range g.Users {
@@ -179,6 +186,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 
 	for _, g := range g.asUser {
 		upkeep.Go(g.appender.Close)
+		upkeep.Go(g.transactions.Close)
 		upkeep.Go(g.consumers.Close)
 	}
 	upkeep.Wait()

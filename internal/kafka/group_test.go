@@ -76,11 +76,14 @@ func (c *classic) heartbeat() int16 {
 	return ask[*kmsg.HeartbeatResponse](c.wire, &kmsg.HeartbeatRequest{Version: 3, Group: c.group, MemberID: c.id, Generation: c.generation}).ErrorCode
 }
 
-func (c *classic) commit(offset int64) int16 {
-	request := &kmsg.OffsetCommitRequest{Version: 9, Group: c.group, MemberID: c.id, Generation: c.generation, Topics: []kmsg.OffsetCommitRequestTopic{
+func (c *classic) commitRequest(offset int64) *kmsg.OffsetCommitRequest {
+	return &kmsg.OffsetCommitRequest{Version: 9, Group: c.group, MemberID: c.id, Generation: c.generation, Topics: []kmsg.OffsetCommitRequestTopic{
 		{Topic: topic, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: offset}}},
 	}}
-	return ask[*kmsg.OffsetCommitResponse](c.wire, request).Topics[0].Partitions[0].ErrorCode
+}
+
+func (c *classic) commit(offset int64) int16 {
+	return ask[*kmsg.OffsetCommitResponse](c.wire, c.commitRequest(offset)).Topics[0].Partitions[0].ErrorCode
 }
 
 func (r *rig) wantCommitted(want uint64) {

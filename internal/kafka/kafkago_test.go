@@ -21,11 +21,19 @@ import (
 	"github.com/tallyway/tallylog/tallytest"
 )
 
+// patiently points a writer at the gateway. On a starved machine its own deadlines would fail it, or have it send a batch twice.
+func (r *rig) patiently(w *kafkago.Writer) *kafkago.Writer {
+	transport := r.kafkaGoTransport()
+	transport.DialTimeout, transport.MetadataTTL = patience, patience // the second also bounds a request for metadata
+	w.Addr, w.Transport, w.ReadTimeout, w.WriteTimeout = kafkago.TCP(r.address), transport, patience, patience
+	return w
+}
+
 func TestKafkaGoDefaultWriterFillsEachLaneInOrder(t *testing.T) {
 	t.Parallel()
 	const lanes = 8
 	r := newRig(t, tallytest.Config{Lanes: lanes})
-	writer := &kafkago.Writer{Addr: kafkago.TCP(r.address), Topic: topic, Transport: r.kafkaGoTransport()}
+	writer := r.patiently(&kafkago.Writer{Topic: topic})
 	var messages []kafkago.Message
 	var want []string
 	for i := range 100 * lanes { // one full batch for each
@@ -45,7 +53,7 @@ func TestKafkaGoDefaultWriterFillsEachLaneInOrder(t *testing.T) {
 func TestKafkaGoDefaultWriterLosesOnlyWhatIsRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, withForbiddenTopic())
-	writer := &kafkago.Writer{Addr: kafkago.TCP(r.address), Transport: r.kafkaGoTransport(), BatchTimeout: 10 * time.Millisecond}
+	writer := r.patiently(&kafkago.Writer{BatchTimeout: 10 * time.Millisecond})
 	var want []string
 	for i := range 20 {
 		want = append(want, fmt.Sprint(i))
@@ -177,9 +185,7 @@ func TestKafkaGoWithOneClientIDKeepsEveryPromise(t *testing.T) {
 func TestKafkaGoWriterSetForKeysKeepsEachKeysOrder(t *testing.T) {
 	const count = 50_000
 	r := newRig(t, tallytest.Config{Lanes: 16})
-	writer := &kafkago.Writer{
-		Addr: kafkago.TCP(r.address), Topic: topic, Transport: r.kafkaGoTransport(), Balancer: kafkago.Murmur2Balancer{}, RequiredAcks: kafkago.RequireAll,
-	}
+	writer := r.patiently(&kafkago.Writer{Topic: topic, Balancer: kafkago.Murmur2Balancer{}, RequiredAcks: kafkago.RequireAll})
 	var messages []kafkago.Message
 	for i := range count {
 		messages = append(messages, kafkago.Message{Key: fmt.Append(nil, "acct-", i%200), Value: fmt.Append(nil, i)})

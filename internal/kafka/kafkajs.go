@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -10,31 +11,16 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
+	"github.com/tallyway/tallylog/internal/kafka/quirks"
 )
-
-// mayBeKafkaJS goes by its newest versions, since it gives no name. Every client that gives one retries a batch as it was,
-// and shows its program a commit's refusal.
-func (c call) mayBeKafkaJS(request kmsg.Request) bool {
-	switch version := request.GetVersion(); kmsg.Key(request.Key()) {
-	case kmsg.Produce:
-		return c.software == "" && version <= 7
-	case kmsg.Fetch:
-		return c.software == "" && version == 11
-	case kmsg.OffsetCommit:
-		return c.software == "" && version == 5
-	case kmsg.DescribeGroups:
-		return c.software == "" && version == 2
-	}
-	return false
-}
 
 // emptyToKafkaJS is the state of a group with no workers. Its admin.setOffsets hides what comes of its commit,
 // but fails at once, and shows the state, unless that is just "Empty".
 const emptyToKafkaJS = "Empty, but Tallylog sets a group's offsets only as it is made"
 
 // noteSeek takes the outcome of a commit. KafkaJS seeks by committing an offset and asking for it back, so the group's would make it skip.
-func (c call) noteSeek(q *kmsg.OffsetCommitRequest, strand int32, p kmsg.OffsetCommitRequestTopicPartition, behind bool) {
-	if delete(c.soughtBack, strand); behind && c.mayBeKafkaJS(q) {
+func (c call) noteSeek(strand int32, p kmsg.OffsetCommitRequestTopicPartition, behind bool) {
+	if delete(c.soughtBack, strand); behind && c.Has(quirks.HidesCommitErrors) {
 		c.soughtBack[strand] = uint64(p.Offset)
 	}
 }
@@ -58,6 +44,7 @@ const (
 
 // retriedCommits is those that KafkaJS has been told to retry since it last joined.
 type retriedCommits struct {
+	mu      sync.Mutex // since promises are kept while later commits begin
 	since   time.Time
 	offsets map[partition]int64 // by each one's first lane
 }
@@ -72,8 +59,10 @@ func (r *retriedCommits) admit(q *kmsg.OffsetCommitRequest) bool {
 	if len(q.Topics) == 0 || len(q.Topics[0].Partitions) == 0 {
 		return false
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.offsets == nil {
-		*r = retriedCommits{time.Now(), map[partition]int64{}}
+		r.since, r.offsets = time.Now(), map[partition]int64{}
 	}
 	p := q.Topics[0].Partitions[0]
 	first := partition{q.Topics[0].Topic, p.Partition}
@@ -87,7 +76,7 @@ func (r *retriedCommits) admit(q *kmsg.OffsetCommitRequest) bool {
 // survivable changes the refusal of a commit whose client must join again. KafkaJS's commitOffsets hides the kind of any error,
 // and its consumer then stops for good, unless that was one to retry. This is the only such error that also has it join again.
 func (c call) survivable(q *kmsg.OffsetCommitRequest, err error) error {
-	if c.mayBeKafkaJS(q) && (errors.Is(err, kerr.RebalanceInProgress) || errors.Is(err, kerr.UnknownMemberID)) && c.retried.admit(q) {
+	if c.Has(quirks.HidesCommitErrors) && (errors.Is(err, kerr.RebalanceInProgress) || errors.Is(err, kerr.UnknownMemberID)) && c.retried.admit(q) {
 		return fmt.Errorf("%w: %w", kerr.NotCoordinator, err)
 	}
 	return err
@@ -95,8 +84,8 @@ func (c call) survivable(q *kmsg.OffsetCommitRequest, err error) error {
 
 // turnBack fails a connection's first fetch that is no known consumer's, and reports whether it has. KafkaJS reads only in groups,
 // and this error has it join again at once, and not after a commit has failed. Any other client just fetches again.
-func (c call) turnBack(q *kmsg.FetchRequest, lanes []wanted) bool {
-	if c.turnedBack || !c.mayBeKafkaJS(q) {
+func (c fetching) turnBack(lanes []wanted) bool {
+	if c.turnedBack || !c.Has(quirks.ReadsOnlyInGroups) {
 		return false
 	}
 	for _, w := range lanes {

@@ -11,12 +11,15 @@ import (
 
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
+	"github.com/tallyway/tallylog/internal/kafka/quirks"
 )
 
 // Under KIP-848 the server sets these. A client learns of a move at its next heartbeat.
 const (
 	heartbeatInterval = 100 * time.Millisecond
-	sessionTimeout    = 10 * time.Second
+	// slowHeartbeatInterval is for a client that allows a heartbeat no longer than that, though it may wait behind commits.
+	slowHeartbeatInterval = time.Second
+	sessionTimeout        = 10 * time.Second
 )
 
 func (c call) consumerGroupHeartbeat(ctx context.Context, q *kmsg.ConsumerGroupHeartbeatRequest, r *kmsg.ConsumerGroupHeartbeatResponse) error {
@@ -42,6 +45,9 @@ func (c call) consumerGroupHeartbeat(ctx context.Context, q *kmsg.ConsumerGroupH
 		strands, r.MemberEpoch = state.Reconcile(now, q.MemberEpoch, ownedIn(q.Topics, member.Topics, ids))
 	})
 	r.MemberID, r.HeartbeatIntervalMillis = &member.ID, int32(heartbeatInterval.Milliseconds())
+	if c.Has(quirks.HeartbeatsExpire) {
+		r.HeartbeatIntervalMillis = int32(min(slowHeartbeatInterval, member.Patience/3).Milliseconds())
+	}
 	// A client that missed the last answer still has an older epoch, and so gets it again.
 	if q.MemberEpoch != r.MemberEpoch {
 		r.Assignment = &kmsg.ConsumerGroupHeartbeatResponseAssignment{}
@@ -57,7 +63,7 @@ func (c call) consumerGroupHeartbeat(ctx context.Context, q *kmsg.ConsumerGroupH
 // shownUnderKIP848 changes a refusal into one that clients show. librdkafka retries most others in silence.
 func (c call) shownUnderKIP848(err error) error {
 	code := ofGroups.of(err)
-	if code == errSubscription || c.isLibrdkafka() && slices.Contains(programsFaults, code) {
+	if code == errSubscription || c.Has(quirks.HidesJoinErrors) && slices.Contains(programsFaults, code) {
 		return coded{err, kerr.InvalidRequest}
 	}
 	return err
@@ -78,7 +84,7 @@ func (c call) heartbeater(ctx context.Context, q *kmsg.ConsumerGroupHeartbeatReq
 	// It is answered before its worker is let in, since librdkafka hangs up on a heartbeat that takes longer than their
 	// interval. Under this protocol, UNKNOWN_MEMBER_ID fails just the commit, and librdkafka would retry STALE_MEMBER_EPOCH.
 	timeouts := groups.Timeouts{Session: sessionTimeout, Rebalance: millis(q.RebalanceTimeoutMillis)}
-	return c.join(ctx, consumer.Spec{Key: c.key(q.Group, q.MemberID), Timeouts: timeouts, Lost: kerr.UnknownMemberID}, subscription)
+	return c.join(ctx, consumer.Spec{Key: c.key(q.Group, q.MemberID), Instance: q.InstanceID, Timeouts: timeouts, Lost: kerr.UnknownMemberID}, subscription)
 }
 
 // ownedIn returns the strands that a client reports of some topics, or nil if it reports no change.

@@ -40,6 +40,7 @@ func (c call) join(ctx context.Context, spec consumer.Spec, subscription consume
 		return nil, err
 	}
 	spec.GroupName, spec.Topics = g.Name, g.AllTopics()
+	spec.Patience = min(g.StallAge.Duration, g.HandoffDeadline.Duration)
 	spec.Admit = func(ctx context.Context) error { return c.catalog.admit(ctx, g) }
 	if err := cmp.Or(checkSubscription(spec.Group, spec.Topics, subscribed), c.mayRead(spec.Topics...)); err != nil {
 		return nil, err

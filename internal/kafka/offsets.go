@@ -3,20 +3,24 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
+	"github.com/tallyway/tallylog/internal/kafka/stamps"
 )
 
 // In ListOffsets, these stand in for a time.
 const (
 	latest   = -1
 	earliest = -2
+	greatest = -3 // the record with the latest timestamp
 )
 
 type topicTime struct {
@@ -41,8 +45,8 @@ func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *km
 			answers[i].Default()
 			t, err := c.catalog.lane(ctx, asked.Topic, p.Partition)
 			at := topicTime{t, p.Timestamp}
-			if err == nil && (at.millis < earliest || wanted[at] == nil && len(wanted) == maxTimes) {
-				err = fmt.Errorf("a request may name %d times, none below %d: %w", maxTimes, earliest, kerr.InvalidRequest)
+			if err == nil && (at.millis < greatest || wanted[at] == nil && len(wanted) == maxTimes) {
+				err = fmt.Errorf("a request may name %d times, none below %d: %w", maxTimes, greatest, kerr.InvalidRequest)
 			}
 			if answers[i].Partition, answers[i].ErrorCode = p.Partition, c.code(ofTopics, err); err == nil {
 				wanted[at] = append(wanted[at], &answers[i])
@@ -81,7 +85,7 @@ func (c call) hearFromOpener(topic string, lane int32) {
 }
 
 func (c call) findOffsets(ctx context.Context, at topicTime, answers offsetAnswers) error {
-	if at.millis >= 0 {
+	if at.millis >= 0 || at.millis == greatest {
 		return c.findRecords(ctx, at, answers)
 	}
 	var lanes []uint32
@@ -92,7 +96,7 @@ func (c call) findOffsets(ctx context.Context, at topicTime, answers offsetAnswe
 	if err != nil {
 		return err
 	}
-	archived, own := at.topic.archived(c.Clients.Next()), c.consumers.Of(c.caller(), at.topic.name)
+	archived, own := stamps.Archived(c.Clients.Any(), at.topic.name), c.consumers.Of(c.caller(), at.topic.name)
 	for i, a := range answers {
 		if a.Offset = int64(ranges[i].Start); at.millis == latest {
 			a.Offset = int64(ranges[i].End)
@@ -104,16 +108,27 @@ func (c call) findOffsets(ctx context.Context, at topicTime, answers offsetAnswe
 }
 
 // findRecords gives the offset and timestamp of each lane's first record that is stamped at or
-// after a time. A lane with none keeps -1 for both, which clients take for null.
-func (c call) findRecords(ctx context.Context, at topicTime, answers offsetAnswers) error {
+// after a time, or the latest. A lane with none keeps -1 for both, which clients take for null.
+func (c call) findRecords(ctx context.Context, at topicTime, answers offsetAnswers) (err error) {
 	var lanes []int
 	for _, a := range answers {
 		lanes = append(lanes, int(a.Partition))
 	}
-	found, err := at.topic.firstStamped(ctx, c.Clients.Next(), lanes, at.millis)
+	t := stamps.Topic{Client: c.Clients.Next(), Name: at.topic.name, Index: &at.topic.stamps, Ranges: func(ctx context.Context) ([]tallylog.LaneRange, error) {
+		return at.topic.ranges.since(ctx, time.Now())
+	}}
+	var found map[int]stamps.Found
+	if at.millis == greatest {
+		found, err = t.Greatest(ctx, lanes)
+	} else {
+		found, err = t.First(ctx, lanes, at.millis)
+	}
+	if errors.Is(err, stamps.ErrLost) {
+		return fmt.Errorf("%w: name an offset instead, which 'tallylog consume --since TIME --json' finds by when events were appended: %w", err, unreadable)
+	}
 	for _, a := range answers {
 		if record, ok := found[int(a.Partition)]; ok {
-			a.Offset, a.Timestamp = record.offset, record.millis
+			a.Offset, a.Timestamp = record.Offset, record.Millis
 		}
 	}
 	return err

@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -18,8 +16,8 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/lane"
-	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
+	"github.com/tallyway/tallylog/internal/kafka/quirks"
 	"github.com/tallyway/tallylog/internal/kafka/records"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -37,7 +35,7 @@ const (
 
 func (c call) initProducerID(ctx context.Context, q *kmsg.InitProducerIDRequest, r *kmsg.InitProducerIDResponse) error {
 	if q.TransactionalID != nil {
-		return errTransactions
+		return txnCall{c}.initTransactions(ctx, q, r)
 	}
 	if q.ProducerID > 0 && q.ProducerEpoch >= 0 && q.ProducerEpoch < math.MaxInt16 {
 		// Under a new id, the records that it sends again would not be known for its own.
@@ -68,14 +66,26 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 			return nil
 		}, nil
 	}
+	if q.TransactionID != nil {
+		response := txnCall{c}.produceInTransaction(q)
+		return func(context.Context) kmsg.Response { return response }, nil
+	}
 	c.spacing.begin()
 	began := time.Now()
-	// A client that hangs up sends its batches again, or has given them up.
-	ctx, cancel := context.WithTimeout(c.link, min(produceWait(q), c.Timeout))
+	ctx, cancel := context.WithTimeout(c.lifeOf(q), min(produceWait(q), c.Timeout))
 	runs, done := c.startAppends(ctx, q, len(body))
+	ended := make(chan time.Time, 1)
+	c.appending.Go(func() {
+		ended <- <-done
+		cancel()
+	})
 	return func(ctx context.Context) kmsg.Response {
-		defer cancel()
-		c.spacing.end((<-done).Sub(began))
+		select {
+		case at := <-ended:
+			c.spacing.end(at.Sub(began))
+		case <-c.link.Done():
+			return nil
+		}
 		return c.conclude(ctx, q, runs)
 	}, nil
 }
@@ -134,7 +144,7 @@ func (c call) runsOf(ctx context.Context, q *kmsg.ProduceRequest) (topics [][]*a
 		for _, p := range t.Partitions {
 			r := &appender.Run{
 				Numbering: records.NumberingOf(p.Records), Topic: t.Topic, Partition: p.Partition, Err: refusal,
-				Rebuilds: c.mayBeKafkaJS(q), Renumbers: c.isLibrdkafka(),
+				Rebuilds: c.Has(quirks.RebuildsBatches), Renumbers: c.Has(quirks.RenumbersInNewEpoch),
 			}
 			if q.Acks == 0 {
 				r.Numbering = records.Unnumbered
@@ -184,9 +194,7 @@ func (c call) holdEvents(ctx context.Context, q *kmsg.ProduceRequest, topics [][
 
 func checkProduce(q *kmsg.ProduceRequest) error {
 	switch {
-	case q.TransactionID != nil:
-		return errTransactions
-	case q.Acks < -1 || q.Acks > 1:
+	case q.Acks < -1 || q.Acks > 1, q.Acks == 0 && q.TransactionID != nil:
 		return kerr.InvalidRequiredAcks
 	}
 	return checkOffered(q)
@@ -206,7 +214,7 @@ func (c call) decodeRun(q *kmsg.ProduceRequest, decoder *records.Decoder, r *app
 		misplaced = followKeys(r)
 	}
 	switch {
-	case r.Numbered() && c.mayBeOlderSarama(q):
+	case r.Numbered() && c.Has(quirks.RenumbersAtRedial):
 		return errOlderSarama
 	case q.Acks != 0:
 		return misplaced
@@ -315,59 +323,3 @@ func readProduce(q *kmsg.ProduceRequest, body []byte) error {
 
 var errOlderSarama = fmt.Errorf("sarama before 1.48 numbers its records anew after a broken connection, so it cannot be idempotent: "+
 	"use 1.49 or later, with Version set to 2.4 or later: %w", kerr.UnsupportedVersion)
-
-// noteSoftware takes the name that most clients give in a connection's first request.
-func (c *conn) noteSoftware(q *kmsg.ApiVersionsRequest, body []byte) {
-	if q.Version >= 0 && q.Version <= q.MaxVersion() && c.decode(q, body) == nil {
-		c.givenName, c.givenVersion = cmp.Or(c.givenName, q.ClientSoftwareName), cmp.Or(c.givenVersion, q.ClientSoftwareVersion)
-	}
-}
-
-// isLibrdkafka allows for its bindings, which give their own names, and put its own in their versions.
-func (c call) isLibrdkafka() bool {
-	return strings.Contains(c.software+c.release, "rdkafka") || strings.HasPrefix(c.software, "confluent-kafka")
-}
-
-// mayBeSarama allows for one that is set to give no name.
-func (c call) mayBeSarama() bool { return c.software == "" || c.software == "sarama" }
-
-// mayBeOlderSarama goes by the request's version too. Up to 1.46 sarama gives its program's version
-// for its own, so only a request that it cannot make shows a later one. By default, 1.45 is named only by its client id.
-func (c call) mayBeOlderSarama(q *kmsg.ProduceRequest) bool {
-	return q.Version < 8 && (c.software == "sarama" || c.clientID == "sarama")
-}
-
-const (
-	// clientWindow is the most requests that an idempotent Kafka producer has in flight.
-	clientWindow = 5
-	maxSpacing   = 40 * time.Millisecond
-)
-
-// spacing spreads one connection's acknowledgements over the time that an append takes.
-// One block often settles a client's whole window. Answered at once, the client would
-// spend the window at once, and its next records would wait for a whole round trip.
-type spacing struct {
-	inFlight, deepest atomic.Int32
-
-	// These belong to the answering goroutine.
-	trip, over measure.Average[time.Duration] // the second is how far trips pass the first
-	last       time.Time
-}
-
-// begin notes a produce request.
-func (s *spacing) begin() { s.deepest.Store(max(s.deepest.Load(), s.inFlight.Add(1))) }
-
-// end waits for the turn of a request whose appends took so long.
-func (s *spacing) end(took time.Duration) {
-	defer s.inFlight.Add(-1)
-	took = min(took, clientWindow*maxSpacing)
-	s.over.Add(min(max(took-s.trip.Mean, 0), s.trip.Mean), 16)
-	s.trip.Add(took, 8)
-	// Any other client is either not short of requests, or not limited in them.
-	if s.deepest.Load() == clientWindow {
-		// A window that lasted only the mean trip would run out at every other one.
-		lasts := s.trip.Mean + min(8*s.over.Mean, s.trip.Mean/2)
-		time.Sleep(lasts/clientWindow - time.Since(s.last))
-	}
-	s.last = time.Now()
-}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
+	"github.com/tallyway/tallylog/internal/kafka/session"
 )
 
 // streamIdle is how long a lane stays open once a connection has stopped reading it.
@@ -20,16 +21,19 @@ type fetches struct {
 	woken chan struct{}
 	again *time.Timer // wakes it
 	// idle ends when the client has stopped fetching.
-	idle     context.Context
-	stopIdle func()
-	ends     map[*topic]*ends
-	outside  map[topicLane]outing
-	rejected map[groupTopic]*cached[[]tallylog.Position]
-	traces   map[*topic]*cached[bool]
-	readers  map[*topic]*reader
-	tickets  map[*topic]*ticket
-	behind   map[*topic]int64 // how many lanes of the present fetch are
-	batches  []byte           // scratch space
+	idle       context.Context
+	stopIdle   func()
+	ends       map[*topic]*ends
+	outside    map[topicLane]outing
+	rejected   map[groupTopic]*cached[[]tallylog.Position]
+	traces     map[*topic]*cached[bool]
+	readers    map[*topic]*reader
+	tickets    map[*topic]*ticket
+	behind     map[*topic]int64 // how many lanes of the present fetch are
+	session    session.Session
+	answers    uint64 // that had records
+	lastServed map[topicLane]uint64
+	batches    *[]byte // of an answer that has yet to be sent
 }
 
 // reader serves the lanes that no consumer's worker does. Its opening outlasts any one fetch.
@@ -75,7 +79,7 @@ func newFetches(clients *pool.Pool, room *backlogRoom) *fetches {
 	f := &fetches{
 		clients: clients, room: room, woken: make(chan struct{}, 1), idle: context.Background(), stopIdle: func() {},
 		ends: map[*topic]*ends{}, readers: map[*topic]*reader{}, tickets: map[*topic]*ticket{}, behind: map[*topic]int64{},
-		outside: map[topicLane]outing{}, rejected: map[groupTopic]*cached[[]tallylog.Position]{}, traces: map[*topic]*cached[bool]{},
+		lastServed: map[topicLane]uint64{}, outside: map[topicLane]outing{}, rejected: map[groupTopic]*cached[[]tallylog.Position]{}, traces: map[*topic]*cached[bool]{},
 	}
 	f.again = time.AfterFunc(0, f.wake)
 	return f
@@ -122,6 +126,14 @@ func (f *fetches) begin(lanes []wanted) (end func()) {
 	}
 }
 
+// sent follows each answer.
+func (f *fetches) sent() {
+	if f.batches != nil {
+		returnBuffer(f.batches)
+		f.batches = nil
+	}
+}
+
 // hasRoom reports whether a lane may be read now. If not, the fetch is woken in its turn.
 func (f *fetches) hasRoom(w wanted) bool {
 	if w.offset >= w.end {
@@ -154,7 +166,7 @@ func (f *fetches) openReader(t *topic) *reader {
 }
 
 // read returns a lane's events at hand, and starts to fetch them if need be. It does not wait.
-func (f *fetches) read(w wanted) ([]tallylog.Record, error) {
+func (f *fetches) read(w wanted) (_ []tallylog.Record, full bool, _ error) {
 	if r := f.readers[w.topic]; r == nil || r.open.Err() != nil {
 		f.readers[w.topic] = f.openReader(w.topic)
 	}
@@ -164,20 +176,20 @@ func (f *fetches) read(w wanted) ([]tallylog.Record, error) {
 		r.hasRoom.Store(true)
 	}
 	if !isClosed(r.opened) {
-		return nil, nil
+		return nil, false, nil
 	}
 	if r.err != nil {
 		r.lastUsed = time.Time{} // the fetch's other lanes get the error too, and then it is tidied away
-		return nil, r.err
+		return nil, false, r.err
 	}
 	s := r.streams[w.lane]
 	if s == nil || w.offset < s.Start() || w.offset > s.next {
 		if w.offset > w.end {
-			return nil, nil // until the lane is known to have got that far
+			return nil, false, nil // until the lane is known to have got that far
 		}
 		opened, err := r.source.Open(w.lane, w.offset)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		s = &stream{Stream: opened}
 		r.streams[w.lane] = s
@@ -187,14 +199,11 @@ func (f *fetches) read(w wanted) ([]tallylog.Record, error) {
 	if err != nil {
 		delete(r.streams, w.lane)
 	}
-	return events, err
+	return events, s.Full(), err
 }
 
 // tidy lets go of what was not needed by a fetch that began at a time, or just before.
 func (f *fetches) tidy(began time.Time) {
-	if cap(f.batches) > keptBuffer {
-		f.batches = nil
-	}
 	oldest := began.Add(-streamIdle)
 	for t, r := range f.readers {
 		for lane, s := range r.streams {
@@ -227,5 +236,5 @@ func (f *fetches) close() {
 	}
 	clear(f.tickets)
 	f.stopIdle()
-	f.idle, f.batches = context.Background(), nil
+	f.idle = context.Background()
 }

@@ -36,7 +36,7 @@ func (c *catalog) rejected(ctx context.Context, group, topic string) (all []tall
 type groupTopic struct{ group, topic string }
 
 // shortOfRejected cuts some events that a group has committed.
-func (c call) shortOfRejected(w wanted, group string, events []tallylog.Record) ([]tallylog.Record, error) {
+func (c fetching) shortOfRejected(w wanted, group string, events []tallylog.Record) ([]tallylog.Record, error) {
 	of := groupTopic{group, w.topic.name}
 	if c.fetches.rejected[of] == nil {
 		c.fetches.rejected[of] = &cached[[]tallylog.Position]{timeout: c.Timeout, ask: func(ctx context.Context) ([]tallylog.Position, error) {

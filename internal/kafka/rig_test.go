@@ -77,14 +77,18 @@ func newRig(t testing.TB, config tallytest.Config, options ...func(*rig)) *rig {
 	return r
 }
 
-// connect returns one of the gateway's clients.
-func (r *rig) connect() (*tallylog.Client, error) {
+// connect returns the way to one gateway's clients, which have the same profile.
+func (r *rig) connect() func() (*tallylog.Client, error) {
 	profile := r.cluster.Profile(r.member)
 	if r.roles != 0 {
 		folder, name := must(member.Open(filepath.Dir(profile)))(r), strings.ToLower(rand.Text())
 		must(folder.Issue(identity.Peer{Name: name, Roles: r.roles}, time.Hour, config.ProfileFile{IdentityFile: folder.Identity(name)}))(r)
 		profile = folder.Path(name + ".toml")
 	}
+	return func() (*tallylog.Client, error) { return r.connectAs(profile) }
+}
+
+func (r *rig) connectAs(profile string) (*tallylog.Client, error) {
 	return tallylog.Dial(context.Background(), profile, tallylog.WithLogger(slog.New(slog.DiscardHandler)),
 		tallylog.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := r.DialContext(ctx, network, address)
@@ -120,7 +124,7 @@ func (d *distant) Write(b []byte) (int, error) {
 }
 
 func (r *rig) start() {
-	r.config.Clients = must(pool.Dial(r.connect))(r)
+	r.config.Clients = must(pool.Dial(r.connect()))(r)
 	gateway := must(kafka.New(r.config))(r)
 	var listener net.Listener
 	if r.gateway = gateway; r.tls == (kafka.TLSFiles{}) {

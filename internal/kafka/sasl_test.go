@@ -28,7 +28,7 @@ func withUsers(r *rig) {
 	for name, roles := range map[string]identity.Roles{"sender": identity.Producer, "settler": identity.Worker, "admin": identity.Worker | identity.Admin} {
 		as := *r
 		as.roles = roles
-		clients := must(pool.Dial(as.connect))(r)
+		clients := must(pool.Dial(as.connect()))(r)
 		r.Cleanup(clients.Close)
 		r.config.Users[name] = kafka.User{Password: name + "-secret", Clients: clients}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
+	"github.com/tallyway/tallylog/internal/kafka/quirks"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -115,7 +116,7 @@ type outing struct {
 }
 
 // watchForStray follows each fetch of a lane.
-func (c call) watchForStray(w wanted, standing groups.Standing, came time.Time) {
+func (c fetching) watchForStray(w wanted, standing groups.Standing, came time.Time) {
 	id, outings := topicLane{w.topic, w.lane}, c.fetches.outside
 	if _, known := outings[id]; known && standing == groups.Outside {
 		return
@@ -133,10 +134,10 @@ func (c call) watchForStray(w wanted, standing groups.Standing, came time.Time) 
 }
 
 // isReader goes by a look-up, except for sarama and for kafka-go, which gives no name. Their consumers make one too.
-func (c call) isReader(o outing) bool { return o.lookedUp && !c.mayBeSarama() }
+func (c fetching) isReader(o outing) bool { return o.lookedUp && !c.Has(quirks.ConsumersLookUp) }
 
 // traceOf returns whether the connection's client id may be that of a consumer of a topic.
-func (c call) traceOf(t *topic) *cached[bool] {
+func (c fetching) traceOf(t *topic) *cached[bool] {
 	if c.fetches.traces[t] == nil {
 		c.fetches.traces[t] = &cached[bool]{timeout: c.Timeout, ask: func(ctx context.Context) (bool, error) {
 			return consumer.MayHaveConsumed(ctx, c.catalog.client, t.name, c.clientID)
@@ -146,7 +147,7 @@ func (c call) traceOf(t *topic) *cached[bool] {
 }
 
 // leftToStray returns how many events a fetch that is no known consumer's may have now, and whether it may be a stray's.
-func (c call) leftToStray(w wanted) (left uint64, maybe bool) {
+func (c fetching) leftToStray(w wanted) (left uint64, maybe bool) {
 	o, known := c.fetches.outside[topicLane{w.topic, w.lane}]
 	if left = math.MaxUint64; c.isReader(o) {
 		return left, false

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
+	"github.com/tallyway/tallylog/internal/kafka/quirks"
 )
 
 // A consumer subscribes to all its group's topics, and to no other. With fewer it would leave
@@ -107,7 +108,7 @@ var programsFaults = []*kerr.Error{errSubscription, kerr.InvalidGroupID, kerr.In
 // withReason changes the refusal of a join, so that librdkafka looks for its coordinator again. It shows the reason
 // of no other answer. If it comes back without having heard, it gets the bare refusal.
 func (c call) withReason(group string, err error) error {
-	if !c.isLibrdkafka() || !slices.Contains(programsFaults, ofGroups.of(err)) || c.untoldReason(group) != nil {
+	if !c.Has(quirks.HidesJoinErrors) || !slices.Contains(programsFaults, ofGroups.of(err)) || c.untoldReason(group) != nil {
 		return err
 	}
 	c.untold.Add(c.key(group, ""), err)
@@ -116,7 +117,7 @@ func (c call) withReason(group string, err error) error {
 
 // untoldReason returns, once, what withReason has kept.
 func (c call) untoldReason(group string) error {
-	if !c.isLibrdkafka() {
+	if !c.Has(quirks.HidesJoinErrors) {
 		return nil
 	}
 	err, _ := c.untold.Peek(c.key(group, ""))

@@ -264,6 +264,7 @@ func TestKafkaGoKeepsEachKeysOrderAcrossASplit(t *testing.T) {
 	unnumberedAcrossASplit(t, func(r *rig, payments <-chan payment, report report) {
 		writer := &kafkago.Writer{
 			Addr: kafkago.TCP(r.address), Topic: topic, Transport: r.kafkaGoTransport(), Balancer: kafkago.Murmur2Balancer{},
+			WriteTimeout: patience, // it is not idempotent, and would send again a batch that a starved machine is slow with
 			RequiredAcks: kafkago.RequireAll, Async: true, Completion: func(messages []kafkago.Message, err error) {
 				for _, m := range messages {
 					report(payment{string(m.Key), string(m.Value)}, int32(m.Partition), m.Offset, err)

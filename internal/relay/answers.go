@@ -54,7 +54,7 @@ func (r *Relay) answer(s sent, b *provenBundle, index int) {
 	awaited := s.batch.Trailer != nil && len(s.batch.Trailer.Runs) > 0
 	*g = gathered{append(g.leaves, leaf), g.bytes + len(leaf), g.payload + len(s.batch.Bytes), b, index, awaited}
 	p.unansweredBytes -= len(s.batch.Bytes)
-	if p.unansweredBytes == 0 || g.bytes > maxGatheredBytes || g.payload > p.member.grant/2 {
+	if p.unansweredBytes == 0 || g.bytes > maxGatheredBytes || g.payload > p.application.grant/2 {
 		r.tell(p)
 	}
 }
@@ -72,19 +72,20 @@ func (r *Relay) tellDue() {
 }
 
 // tell sends a producer its pace and grant, and any results that have gathered.
-func (r *Relay) tell(p *producerConn) { r.tellToWait(p, r.nextWord()) }
+func (r *Relay) tell(p *producerConn) { r.tellToWait(p, r.nextWord(p.application)) }
 
 func (r *Relay) tellToWait(p *producerConn, wait time.Duration) {
-	p.pace, p.grant = r.paceOf(p), p.member.grant
-	m := &wire.ToProducer{Pace: int64(p.pace), Grant: int64(p.member.grant), Slowness: uint32(r.slownessFor(p.member))}
+	p.pace, p.grant = r.paceOf(p), p.application.grant
+	m := &wire.ToProducer{Pace: int64(p.pace), Grant: int64(p.grant), Slowness: uint32(r.slownessFor(p.member))}
 	if p.sendersAhead > promptProducers { // only the first few search for a better relay, and the rest move up if those find one
 		m.Slowness = min(m.Slowness, uint32(stall.Slow-1))
 	}
-	m.Beat, m.NextBeat = int64(r.beat.every()), int64(r.beat.until(&p.step, r.loop.Now()))
+	m.Beat, m.NextBeat = int64(r.beat.everyFor(&p.step)), int64(r.beat.until(&p.step, r.loop.Now()))
 	if p.member.own {
-		m.Wait, m.MoveTo, p.moveTo = int64(wait), p.moveTo, nil
+		m.Wait, m.MoveTo, p.moveTo, m.WantsHashes = int64(wait), p.moveTo, nil, !r.wary.Load()
 		stage := r.Client.Trust.Cluster().Stage()
 		m.Era, m.Version, m.Turn = stage.Serial, stage.Version, int64(p.turn)
+		m.Cap = p.application.share()
 	}
 	if g := p.gathered; len(g.leaves) > 0 {
 		m.Earlier, m.Result = g.leaves[:len(g.leaves)-1], g.bundle.prove(g.index)

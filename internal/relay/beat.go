@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/quorum"
@@ -16,6 +17,9 @@ import (
 
 // jitter is how far apart punctual batches can come, since timers alone are up to a millisecond late.
 const jitter = 2500 * time.Microsecond
+
+// transit is how long after a beat punctual batches can come from the same site. A producer learns of the beat half a round trip late.
+const transit = 2 * jitter
 
 // maxInStep is the longest time between turns that fall on beats.
 const maxInStep = 4 * tempo.Longest
@@ -43,34 +47,41 @@ type beat struct {
 
 // step is how one producer keeps to the beat.
 type step struct {
-	seat     int       // which gives its turn
-	heard    time.Time // when it last sent a batch that was meant to
-	standing tempo.Standing
-	counted  time.Duration // the last beat for which it is not missing
+	seat        int // which gives its turn
+	application *application
+	heard       time.Time // when it last sent a batch that was meant to
+	standing    tempo.Standing
+	counted     time.Duration // the last beat for which it is not missing
 }
 
 // every is the time between one producer's turns.
 func (b *beat) every() time.Duration { return b.Length * time.Duration(b.turns) }
 
+// everyFor is every for one producer. Another application's crowd does not space it out.
+func (b *beat) everyFor(s *step) time.Duration {
+	return b.Length * time.Duration(math.Ceil(float64(b.turns)*s.application.part))
+}
+
 // until returns how soon a producer's next turn is. Turns are spread evenly over the beats. It is zero if they are so
 // far apart that the wait for a block hardly counts, since each change of such a pace would move them all.
 func (b *beat) until(s *step, now time.Time) time.Duration {
-	if b.every() > maxInStep {
+	every := b.everyFor(s)
+	if every > maxInStep {
 		return 0
 	}
-	own := tempo.Beat{Length: b.every(), Zero: b.At(b.Length * time.Duration(s.seat%b.used*b.turns/b.used))}
+	own := tempo.Beat{Length: every, Zero: b.At(b.Length * time.Duration(s.seat%b.used*b.turns/b.used))}
 	return own.At(own.Last(now) + own.Length).Sub(now)
 }
 
 // due returns when the batches of the current beat are late.
 func (b *beat) due() time.Time {
-	return b.At(b.current).Add(max(b.RelayWaits(), jitter))
+	return b.At(b.current).Add(max(b.RelayWaits(), min(transit, b.Length*5/8)))
 }
 
 // awaits reports whether the current beat's bundle should wait for a producer.
 func (b *beat) awaits(s *step) bool {
 	at := b.At(b.current)
-	return s.counted != b.current && s.standing.Good() && at.Sub(s.heard) < steadyFor*b.every() && b.until(s, at.Add(-1)) == 1
+	return s.counted != b.current && s.standing.Good() && at.Sub(s.heard) < steadyFor*b.everyFor(s) && b.until(s, at.Add(-1)) == 1
 }
 
 // turnBeat begins to gather a beat's batches, if it is time to. One that is a little early counts.

@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
@@ -13,39 +14,62 @@ const (
 	wordEvery, wordCost = 100 * time.Millisecond, time.Millisecond
 )
 
-// grantProducers offers a member's producers less than the relay will read, so that a backlog
-// stays in their buffers, and not in their sockets.
-func (m *member) grantProducers() {
-	demands := make([]float64, len(m.producers))
-	for i, p := range m.producers {
-		// One that has used up its grant would use more. Else each would be offered all that a wider window adds.
-		if demands[i] = float64(p.unansweredBytes); p.unansweredBytes >= p.grant {
-			demands[i] = windowBytes
-		}
+// demand is the bytes that a producer has here. One that has used up its grant would use more.
+// Else each would be offered all that a wider window adds.
+func (p *producerConn) demand() float64 {
+	if p.unansweredBytes >= p.grant {
+		return windowBytes
 	}
-	m.grant = credit.ProducerGrant(m.window, m.maxWaiting()/2, demands)
-	if m.crowd != nil { // or one producer's batches would keep its others waiting for long
-		m.grant = min(m.grant, m.burst())
-	}
+	return float64(p.unansweredBytes)
 }
 
-// nextWord returns how soon the host's producers will be told again to wait, or zero if they should not.
-func (r *Relay) nextWord() time.Duration {
-	if s := r.stream; s == nil || !s.full() || r.loop.Now().Sub(s.lastResult) > stalledAfter {
-		return 0
+func (a *application) demand() (bytes float64) {
+	for _, p := range a.producers {
+		bytes += p.demand()
 	}
-	return max(wordEvery, time.Duration(len(r.host.producers))*wordCost)
+	return bytes
 }
 
-// reassure tells the host's producers that they wait for the brokers' credit, and that the
-// stream is moving. They would otherwise take their backlog to other members' relays.
-func (r *Relay) reassure() {
-	every, now := r.nextWord(), r.loop.Now()
-	if every == 0 {
+// grantProducers splits an application's part. That is less than the relay will read, so that a backlog
+// stays in producers' buffers, and not in their sockets.
+func (a *application) grantProducers(part float64) {
+	demands := make([]float64, len(a.producers))
+	for i, p := range a.producers {
+		demands[i] = p.demand()
+	}
+	a.grant = max(int(fair.Level(part, demands)), 1)
+}
+
+func (m *member) grantGuests() {
+	if m.own {
 		return
 	}
-	soonest := tickEvery
+	if m.guests.grantProducers(float64(credit.ProducerGrant(m.window, m.maxWaiting()/2, nil))); m.crowd != nil {
+		m.guests.grant = min(m.guests.grant, m.burst()) // or one producer's batches would keep its others waiting for long
+	}
+}
+
+// nextWord returns how soon an application's producers will be told again to wait, or zero if they should not.
+func (r *Relay) nextWord(a *application) time.Duration {
+	s, now := r.stream, r.loop.Now()
+	if s == nil {
+		return 0
+	}
+	if s.ration.wait(now) > 0 || (s.full() || len(a.line) > 0) && now.Sub(s.lastResult) <= stalledAfter || owed(a.cap, now) > 0 && s.waited() <= stalledAfter {
+		return max(wordEvery, time.Duration(len(r.host.producers))*wordCost)
+	}
+	return 0
+}
+
+// reassure tells the host's producers that they wait for the brokers' credit or their application's turn, and that the
+// stream is moving. They would otherwise take their backlog to other members' relays.
+func (r *Relay) reassure() {
+	soonest, now := tickEvery, r.loop.Now()
 	for _, p := range r.host.producers {
+		every := r.nextWord(p.application)
+		if every == 0 {
+			continue
+		}
 		if left := every - now.Sub(p.told); left > 0 {
 			soonest = min(soonest, left)
 		} else {
@@ -75,6 +99,7 @@ func (r *Relay) paceOf(p *producerConn) time.Duration {
 	case r.isNewcomer(p):
 		pace = max(pace, r.spacing(p.member.newcomers))
 	}
+	pace = max(time.Duration(float64(pace)*p.application.part), min(pace, r.beat.Length/2))
 	if !p.member.own {
 		pace = max(pace, p.member.guestPace())
 	}

@@ -1,8 +1,10 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
@@ -16,6 +18,17 @@ type Figures struct {
 	Outstanding int
 	// Trip is what a bundle typically takes from being sent to its result, or what the oldest has waited if that is more.
 	Trip time.Duration
+	// Capped has each application that Config.Caps names.
+	Capped map[string]Capped
+}
+
+// Capped sums up an application that has a cap.
+type Capped struct {
+	// Rate is the cap, in bytes a second.
+	Rate int64
+	// Bytes counts what it has sent, and Held is for how long the cap has kept it waiting.
+	Bytes uint64
+	Held  time.Duration
 }
 
 // Figures is at most a tick old. It is safe from any goroutine.
@@ -34,6 +47,10 @@ func (r *Relay) publishFigures() {
 	if s := r.stream; s != nil {
 		f.Outstanding, f.Trip = s.bytes, max(s.trip.Mean, s.waited())
 	}
+	f.Capped = make(map[string]Capped, len(r.Caps))
+	for name := range r.Caps {
+		f.Capped[name] = r.apps.named[name].figures
+	}
 	r.figures.Store(&f)
 }
 
@@ -45,8 +62,9 @@ var (
 	batchPaceGauge   = &measure.Gauge{Name: "relay_batch_pace_seconds", Help: "The time that producers are told to leave between batches."}
 	bundlePaceGauge  = &measure.Gauge{Name: "relay_bundle_pace_seconds", Help: "The time that the relay leaves between bundles."}
 	grantGauge       = &measure.Gauge{Name: "relay_grant_bytes", Help: "What brokers let the relay have sent and not yet executed."}
+	rationGauge      = &measure.Gauge{Name: "relay_ration_bytes_per_second", Help: "What brokers let it send while appends give way to delivery, or 0 if there is no limit."}
 	guestWindowGauge = &measure.Gauge{Name: "relay_guest_window_bytes", Help: "What another member's producers may have here without a result."}
-	heldGauge        = &measure.Gauge{Name: "relay_throttled", Help: "1 if the member's producers are not being read."}
+	heldGauge        = &measure.Gauge{Name: "relay_throttled", Help: "1 if some of the member's producers are not being read."}
 )
 
 // showControls publishes what the relay's controllers ask for, and what it is short of.
@@ -54,8 +72,10 @@ func (r *Relay) showControls() {
 	m, now, s := r.loop.Measures(), r.loop.Now(), r.stream
 	var guestsWait, backedUp bool
 	for id, member := range r.members.All() {
-		m.ShowFor(heldGauge, id, measure.Flag(member.valve.Held()))
-		if !member.own {
+		if member.own {
+			m.ShowFor(heldGauge, id, measure.Flag(slices.ContainsFunc(r.held, func(a *application) bool { return a.member.own })))
+		} else {
+			m.ShowFor(heldGauge, id, measure.Flag(member.guests.valve.Held()))
 			m.ShowFor(guestWindowGauge, id, float64(member.window))
 		}
 		guestsWait = guestsWait || member.paused
@@ -72,15 +92,19 @@ func (r *Relay) showControls() {
 		m.Show(batchPaceGauge, max(r.paces.Batches, r.beat.every()).Seconds())
 		m.Show(bundlePaceGauge, r.paces.Bundles.Seconds())
 		m.Show(grantGauge, float64(s.grant))
+		m.Show(rationGauge, float64(s.ration.bytes))
 	}
 }
 
 // observeSent ends the relay's stage for a bundle's events, and begins their round trip.
-func (r *Relay) observeSent(b *bundle) {
+func (r *Relay) observeSent(id wire.StreamID, b *bundle) {
 	var waited measure.Cohort
 	for _, s := range b.batches {
-		waited.Join(measure.Cohort{Since: s.arrived, Events: len(s.batch.Events)})
+		waited.Join(measure.Cohort{Since: s.arrived, Events: s.batch.EventCount()})
 	}
 	b.events = waited.Events
 	r.loop.Measures().Observe(measure.Relay, waited, b.sentAt)
+	if measure.BundleSent.OfBundle(id, b.number, int64(b.events)).At(b.sentAt); b.head != nil {
+		measure.BeatFell.OfBundle(id, b.number, int64(r.beat.current)).At(r.beat.At(r.beat.current))
+	}
 }

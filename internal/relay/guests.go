@@ -7,8 +7,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/host/fair"
-	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
@@ -26,22 +24,21 @@ type member struct {
 	own            bool
 	allowance      *wire.Allowance // nil unless it is a participant
 	crowd          *crowd          // likewise
-	valve          *fair.Valve
-	batches, bytes *rate.Limiter // as guests
-	sends          *rate.Limiter // batches again, as they leave, since a held connection has read many ahead
-	packs          *rate.Limiter // a participant's bytes, likewise
+	guests         *application    // nil for the host
+	batches, bytes *rate.Limiter   // as guests
+	sends          *rate.Limiter   // batches again, as they leave, since a held connection has read many ahead
+	packs          *rate.Limiter   // a participant's bytes, likewise
 	producers      []*producerConn
 	newcomers      int
 	regulars       int // producers that have been sending for longer
 	outstanding    int // bytes in the stream
 	window         int
-	grant          int // of each producer
 	paused         bool
 }
 
-func newMember(l loop.Loop, own bool, batches rate.Limit) *member {
+func newMember(own bool, batches rate.Limit) *member {
 	return &member{
-		own: own, valve: fair.NewValve(l), window: minGuestWindow, grant: credit.MinGrant,
+		own: own, window: minGuestWindow,
 		batches: rate.NewLimiter(batches, 1+int(batches/2)),
 		sends:   rate.NewLimiter(batches, 1+int(batches/2)),
 		bytes:   rate.NewLimiter(windowsPerSecond*minGuestWindow, maxWaiting),
@@ -62,8 +59,8 @@ func guestBatches(c *identity.Cluster, streams uint32) rate.Limit {
 
 func (m *member) charge(batches, bytes int) {
 	if !m.own {
-		m.valve.Charge(m.batches, batches)
-		m.valve.Charge(m.bytes, bytes)
+		m.guests.valve.Charge(m.batches, batches)
+		m.guests.valve.Charge(m.bytes, bytes)
 	}
 }
 

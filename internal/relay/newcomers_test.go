@@ -16,7 +16,7 @@ func TestACrowdIsSpacedOnlyWhileItIsNew(t *testing.T) {
 	r.loop = world.Machine("relay:1").Start(trust, keys.Credential(0, identity.Relay)).Loop
 	const crowd = 3000
 	for range crowd {
-		r.host.producers = append(r.host.producers, &producerConn{member: r.host, pace: r.spacing(crowd)})
+		r.host.producers = append(r.host.producers, &producerConn{application: &application{part: 1}, member: r.host, pace: r.spacing(crowd)})
 	}
 	for range 2 {
 		world.RunFor(r.spacing(crowd))
@@ -26,7 +26,7 @@ func TestACrowdIsSpacedOnlyWhileItIsNew(t *testing.T) {
 		}
 	}
 	r.countNewcomers(r.host)
-	if second, joiner := r.paceOf(r.host.producers[0]), r.paceOf(&producerConn{member: r.host}); second > 0 || joiner > 0 {
+	if second, joiner := r.paceOf(r.host.producers[0]), r.paceOf(&producerConn{application: &application{part: 1}, member: r.host}); second > 0 || joiner > 0 {
 		t.Errorf("the pace is %v after a second batch, and %v for one that joins then", second, joiner)
 	}
 }

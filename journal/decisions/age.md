@@ -86,7 +86,7 @@ A wrong guess: the 6% of a voter that `Lacked` took in an overloaded run was tho
 
 ## What else still follows the history
 
-- **A Kafka look-up by time** goes by producers' timestamps, so a gateway's first one reads all that comes before its answer. To start from the time of appending would skip an event that is stamped ahead. Brokers could bound the search if execution kept each topic's greatest lead of a timestamp over block time, for a few stretches of history. Manifests have no timestamps, so that takes a new format between stores and voters, and new rules. `TestALookUpByTimeDoesNotReadAllBeforeItsAnswer` is marked for it.
+- **A Kafka look-up by time** read all that came before its answer. It now goes by [leads](leads.md), except in history from before the seventh rules.
 - **A backup** reads all of itself back at each run, and **a copied or restored folder** is read whole before its broker starts. Both are promises.
 - After a recovery, a loose bundle of a stream that never had one ordered still has every chapter's table read, beside other work.
 - Each checkpoint lists every segment, in about 8 bytes.

@@ -92,3 +92,7 @@ Four archivers in three parts ran for two minutes under load, with a retention o
 - Events from before the fifth rules could be proved by their lanes' running hashes and the chain of seals. That would be a third form of proof, for one upgrade.
 - A head that is made again, or indexes under another's signature, take a reading of every step.
 - An archiver's signature counts offline until its CA is retired, since cluster files have no revocations.
+
+## Copying a head
+
+`archive copy` replaces the target's head only by one that leads to every step that the target had, and only once the target has all that the new head names. Otherwise the target's archiver takes in the copied steps that adjoin its own. For `archive verify`, a topic that had unlisted the archive must reach to within five minutes of that.

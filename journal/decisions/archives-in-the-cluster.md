@@ -89,3 +89,9 @@ No new events came meanwhile. Beside those, old ones give way as they do from th
 ## A backup as a peer
 
 Repair asks the backup in its archive last, and checks it as it does a peer. Asking it first would spare peers a refill, but bill the member for what they give free. It is opened in the background and dropped at its first failure, so that a dead bucket does not hold up repair from peers.
+
+## What archivers and brokers wait for
+
+An archiver deletes steps that are past `archive_age`, up to the first that a group which was voted for has yet to commit. An unlisted archiver cannot tell that for a topic which its member may not use, so it keeps those steps while the topic has groups. Under version 5 of the rules, any archiver keeps them while the topic has a group that was given a start. Ages go by the brokers' monotonic clocks. If a recovery gives up a vote for a longer age, an archiver that saw it keeps to that until the next vote on the age.
+
+Brokers also wait for archivers to read a step back whole, after it has expired and every group has committed it. They wait only a minute for one that has stopped, if f+1 others have done so. With f+1 or fewer listed, a stopped archiver therefore holds even what it has stored. Under version 5 of the rules brokers do not wait for that, and the archiver reads each step shortly before it expects it to go. It also goes slowly round the other steps that brokers keep, and with `--until-end` it reads them all. It stores lost or damaged steps again. Until all are back, retention counts the archive as empty.

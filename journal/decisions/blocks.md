@@ -229,7 +229,7 @@ Results' trees and retention's hashes could be pieces too. They are 0.15 ms a bl
 
 ### Snapshots
 
-The plan had `Snapshot` build the protobuf message. For 5,000 sessions that is thousands of allocations on the serial stage, so it only copies flat values, and
+My first design had `Snapshot` build the protobuf message. For 5,000 sessions that is thousands of allocations on the serial stage, so it only copies flat values, and
 `Encode` sorts and builds off the loop. That is safe because nothing a session points to is overwritten: windows are appended to and re-sliced, never edited.
 
 Used request ids were the other worry: 20,000 at a time, in a map, and a snapshot must list them in one order. An id covers its request's expiry, so ids are filed by

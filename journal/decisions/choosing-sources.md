@@ -1,6 +1,6 @@
 # Choosing sources
 
-A consumer blames no source for a delay. It adds a spare, and keeps it while sources are late. One that is itself short of processors waits longer, and asks for fewer frames.
+A consumer blames no source for a delay. It adds a spare, and keeps it while sources are late. [Which spare it adds, and which source it drops,](lagging-sources.md) has since changed. One that is itself short of processors waits longer, and asks for fewer frames.
 
 ## A spare on trial in place of blame, and one that stays while sources are late
 

@@ -33,7 +33,7 @@ Credit still counts the bytes that are sent. Counting plain ones would have boun
 
 ## What it gains
 
-[The manual](../../docs/performance.md#compression) has the figures. The bytes between members fall to 23%, but the processor time hardly does. Servers save about 40 µs an event and clients spend about 30 more, which is twice what the table above predicts. The likely cause is that each client has its own encoder, whose tables leave the cache between events. That was not profiled.
+[Another entry](earlier-figures.md#compression) has the figures. The bytes between members fall to 23%, but the processor time hardly does. Servers save about 40 µs an event and clients spend about 30 more, which is twice what the table above predicts. The likely cause is that each client has its own encoder, whose tables leave the cache between events. That was not profiled.
 
 ## One encoder at a time
 

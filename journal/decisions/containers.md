@@ -30,6 +30,7 @@ These were settled by reasoning, and none was measured.
 | What is in it? | Only the program: 11 MB for each architecture | A base image must be pulled. The builder's CA bundle would make builds differ, and could carry its private CAs. Only S3 needs a CA, and gets it with its secret |
 | How is a founder's folder made? | A job in place of the voter | An init container can be left on, and would found again on each empty volume. With nothing, all founders start marked and the cluster never does |
 | What runs a server? | A StatefulSet of one | A Deployment can run two under one identity. One set for all stores could drain only its last |
+| What is `GOMEMLIMIT`? | Nine tenths of the limit in the values | It was the whole limit, which also has to hold the code and the kernel's buffers. A pod's own reference to its limit cannot be scaled, but would follow a limit that is changed outside the chart |
 | Who makes claims? | The chart, which keeps them | A set's templates cannot grow, and make no claim for a job |
 | The voter's budget | None unavailable | With one, each bank's drains would spend a fault without asking |
 | Where do gateways note newer keys? | Nowhere, so they ask a quorum at each start | A mounted file is always new, so with an `emptyDir` an old cluster file would pass for [a confirmed one](voters.md#a-client-that-has-been-off) |

@@ -95,3 +95,50 @@ Joining the two would save about 1%, and only without stores. [Heartbeats stay o
 
 At 400,000 events/s on 4,096 lanes and separate virtual machines, the build before these changes had a p99 of 10 s, and lost 186 lanes. Its machines had 270 workers each, and fell seconds behind as the load began.
 A later build with them, and with more client processes, lost none, but had a p99 of 2.6 s. Its hosts lost 109 cores to other tenants, and acknowledgements were as late. So the goal of 100 ms has not been shown.
+
+## A second attempt
+
+The goal was again half, and **it was missed again:** about a tenth came off with stores, and nothing that shows without. These are three runs of each build in turn, of 8 s on 32 idle cores. With stores, each worker had a process of its own. Figures are µs an event.
+
+| Build | `with-stores.toml` | Its stores | Its workers | Its p99 in ms | `clearing.toml` at 100,000/s |
+|---|---|---|---|---|---|
+| Before | 327, 309, 327 | 124, 125, 130 | 84, 65, 71 | 43, 37, 49 | 182, 161, 172 |
+| [A loop's own timers](timers.md) | 295, 298, 313 | 117, 122, 126 | 65, 63, 65 | 37, 41, 41 | 171, 166, 164 |
+| **And the two changes below** | 282, 294, 295 | 114, 117, 119 | 60, 62, 62 | 36, 42, 37 | 164, 177, 172 |
+| And the compiler guided by a profile | 318, 323, 310 | 122, 127, 123 | 79, 72, 67 | 44, 41, 40 | 182, 173, 181 |
+
+Each of the two changes touches one column, and is worth about 4% of it:
+
+- **A store pushes once a beat.** A beat's first bundle had gone at once, and the others in a second frame. All now wait as long as those did.
+- **A spare's copy is not hashed.** Only copies of unverified events were compared, so the fourth was hashed whole. One that goes from one verified head to another now takes its digests from those events. Nothing rests on its bytes, and a false head is still convicted.
+
+Two more were not timed. Reading the clock for each lane's credit took 1.3% of a worker with 17 lanes, and forgetting missed keys at each call of a plain topic 0.6%.
+
+I had expected 3% from the guided compiler, since the profiles are flat. It cost 6%, and I did not find out why. Its profile came from two smaller runs on a crowded machine. It is in the history, as the commit "Guide the compiler by a profile".
+
+### What stands in the way
+
+A payload byte passes these, for each copy that a worker gets through a home:
+
+| Place | Copies in the process | Through the kernel | Ciphers | Hashes |
+|---|---|---|---|---|
+| The store that has the bundle | 3 | 1 | 1 | None more |
+| The home, in and out | 2 or 3, and 3 | 2 | 2 | None |
+| The worker | 2 or 3, and one more for the first copy | 1 | 1 | The first copy only |
+
+No pass is left that proves nothing, but for TLS's own buffers. Those are in the processor's cache, and took 2% of a store at full size. The dear copies are the first touch of cold memory, which any design has.
+
+On one machine the whole feed is 5% of a broker, and the whole path about 27% of all processes. At a worker, hashing, signatures, decryption and the kernel's reads are a quarter, and the scheduler a fifth. No other function has 4%. So halving it takes half the frames, which is the pace of blocks.
+
+| Idea | Why not |
+|---|---|
+| A spare that is ready, and sends only when asked | At full size the first and third of four copies were 2.7 ms apart. With exponential lateness, a worker that asks after 4 ms does so for 29% of blocks, and events wait 1.9 ms more. That saves about 6 µs, by estimate. If its home gathered nothing, the asks would double that home's frames |
+| A spare that sends at every third block | About 9 µs for 1.5 ms, by the same model, and up to 16 ms more for the events that need it. It is a better trade than rarer blocks, but no better tail |
+| Waking a worker only for its last copy, by `SO_RCVLOWAT` | About 4 µs, by estimate. Sources could no longer be timed |
+| Handlers on the reader's goroutine | It saves a wake-up, but a handler may block |
+| Deleting turns and the worker's pause | Neither acts in the main job while machines have time to spare, so it saves nothing. With [free blocks](free-blocks.md), only turns bound a home's frames beside thousands of workers |
+| Keeping a claim's memory for the next | The benchmark of three copies showed no fewer allocations. Taken out |
+
+The larger gain was in [which sources a worker has](lagging-sources.md).
+
+`TestBundlesShareFramesForLongerWhereOrderingIsSlow` now expects the first bundle to wait too.

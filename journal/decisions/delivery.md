@@ -419,3 +419,7 @@ These are single runs of a like case on a quiet machine, with 30 workers in each
 The delay that a backlog caused at its floor soon counted as the usual one, and so let it go faster still. It now counts eight times more slowly. Standing still, which is what was timed, would let an owner that stays behind on purpose keep all readers at the floor.
 
 So the quarter is met after the first second, and missed in it. In that second 30 clients start inside the lab's processes, which alone gives 90 ms. And 14 stores read from one disk at about twice the pace that is needed, since the smallest read of a quiet lane spans a second of history. Sharing the first burst out among members might halve that, but would slow every takeover, so it was not built.
+
+## Backlogs and frames under version 7
+
+A source reads a backlog in rounds, with a small portion for each lane, and tells each consumer what it can count on. The consumer allows for the median of those shares before it adds a spare. A worker that reads its frames late lets each source have only a few on their way, so that its vouchers do not wait behind them.

@@ -138,7 +138,7 @@ Memory does grow, by about 100 bytes for each GiB kept, for the names of chapter
 | Hint the whole 128 KiB around every event | 17,000 | 582,000 |
 | Own pages, and the whole 128 KiB at its third read | 50,000 | 531,000 |
 
-The plan was to prefetch whole bundles. That is the third row: best for all lanes, and more than three times slower for one. Counting reads of each zone
+My first design was to prefetch whole bundles. That is the third row: best for all lanes, and more than three times slower for one. Counting reads of each zone
 gets nearly the best of both without knowing who reads what.
 
 ### A mistake

@@ -1,6 +1,125 @@
 # Figures of earlier builds
 
-These have not been measured again. Each section names its build, or is of the third release, `4f05465`. Times are in ms, and a missed goal is in bold.
+[The manual](../../docs/performance.md) has the figures of the last build. Each section here names its build, or is of the third release, `4f05465`. Times are in ms, and a missed goal is in bold. Unless a section says otherwise, the lab played `scenarios/clearing.toml`.
+
+## The full load
+
+These are single runs of 14 to 30 s on 268 shared virtual machines, whose traffic passes through tunnels on their own cores. Their speeds vary twofold, so compare only runs that took turns. Each member had a voter of 8 cores, six stores of 6 and four relays of 3. *Cores* are those that all servers used, and *stolen* those that all machines lost to other tenants. Other entries have [every run](seventh-at-full-size.md), and [where the time goes](where-time-goes.md).
+
+```sh
+tallylab plan scenarios/full-size.toml --dir plan --duration 18s --set setup=11s --set cluster.relays=28 \
+    --store-hosts 42 --relay-hosts 28 --producer-hosts 20 --watch-host --hosts ...   # then role and judge
+```
+
+| At 400,000/s | Goal | p50 | p99 | Cores | Stolen |
+|---|---|---|---|---|---|
+| Nobody lies, with `518f7c22` and then its new choice of sources | 40 | 45, 52 | **79, 104** | 53, 50 | 66, 60 |
+| The sixth release, `00f8e015`, in turn | | 58 | 102 | 61 | 74 |
+| Two members lie, with the same two builds | 100 | 56, 42 | **325**, 67 | 55, 52 | 65, 53 |
+| The sixth release, in turn | | 39 | 87 | 64 | 46 |
+| Two lie, with `ea8e8272` on crowded hosts | 100 | 63 | **159** | 60 | 102 |
+| The sixth release, in turn | | 101 | 333 | 70 | 114 |
+| Two lie, with `3c1b114e` on more crowded hosts | 100 | 60 | **369** | 58 | 127 |
+| With `518f7c22`, 2,700 workers join 300 within 3 s | 100 | 127 | **635**, and about 200 afterwards | 63 | 60 |
+| With that build, 20,000 producers | 100 | 134 | **374** | 78 | 57 |
+| With that build, four sites, and the leader's falls silent | 300 | 207 | 166 before, **1,800** at first, and then **340** | 44 | 48 |
+
+No promise broke, no send was refused and no healthy worker lost a lane. In the runs with 325 and 369, the leader changed twice in the first seconds.
+
+The first wall for more workers or producers is the voter's loop of execution, which was 77 and 88% busy on crowded hosts. For a higher rate it is the stores' machines. An earlier build carried 2,000,000 events of 512 B a second with 16 stores each, at a p99 of **294**.
+
+## Backlogs
+
+These ran at 400,000 events/s on the same shape. Times are from the end of the upset until delays were usual again.
+
+| Scenario | Upset | Goal | Result |
+|---|---|---|---|
+| `late.toml` | The only group starts 15 s late | 10 s | 8 s, while acknowledgements' p99 was 127 |
+| `brief-day.toml` | An outage of 5 s, beside two liars and their workers | 10 s | **18, 15 and 19 s,** with no lane lost |
+| `worst.toml`, with `3c1b114e` and 125 cores stolen | A rush, an outage of 5 s, and every server killed | 20 s | **Never** |
+
+On that worst day no event was lost, and the group stayed within six seconds of the appends. But the machines had no capacity to spare, so the busiest member's sends waited up to two minutes, and 5% were still unsent at the end. Healthy workers lost six lanes. The last run across four sites, with `e6c0a3ea`, collapsed.
+
+## Beside the sixth release
+
+Build `93d6fc34` and the sixth release, `00f8e015`, ran in turn on one AMD EPYC virtual machine of 32 cores, three times each. The host stole up to one core.
+
+```sh
+go run ./cmd/tallylab run scenarios/clearing.toml --rate 100000 --duration 10s --json \
+    --set setup=7s --set drain=2s --set settings.retention_bytes=512MiB
+# with stores, add --set cluster.stores=2 --set cluster.relays=7 --set load.producers=21 --set groups.0.workers=30
+```
+
+| Events/s | Build | p50 | p99 | µs an event, of all processes |
+|---|---|---|---|---|
+| 40,000, with stores | This | 24, 25, 24 | 36, 37, 35 | 275, 276, 259 |
+| | The sixth release | 25, 25, 25 | 38, 38, 39 | 395, 376, 391 |
+| 100,000 | This | 49, 48, 47 | 73, 73, 71 | 163, 162, 157 |
+| | The sixth release | 54, 53, 61 | 93, 91, 124 | 202, 196, 194 |
+| 100,000, in `two-topics.toml` | `ea4da2c6` | 58, 53, 53 | 97, 81, 81 | 189, 181, 174 |
+
+The goal of half the processor time is missed, and so is that of 400,000/s on one machine.
+
+## Sites and slow machines
+
+Builds between `0247deb` and `b72bcbf` played [these scenarios](../../docs/lab.md#sites-and-slow-machines) on such a machine, three times each. Every promise held, and no healthy worker lost a lane.
+
+| `tallylab run scenarios/` | p50 | p99 |
+|---|---|---|
+| `four-sites.toml` | 99, 97, 97 | 132, 131, 132 |
+| `faults/near-voters-dead.toml --duration 12s` | 134, 136, 134 | 174, 184, 174 |
+| `faults/slow-machines.toml --duration 23s` | 26, 27, 28 | 42, 42, 45 |
+| `participants.toml --duration 9s --set setup=16s`, with 1,000 and no kills | | 148, 91, 81 |
+| The same with `--set load.participants=false` | | 129, 80, 83 |
+
+The figures for slow machines start 5 s after the fault. Its first three seconds have a p99 of 0.5 to 0.9 s.
+
+In `faults/site-lost.toml` with a silence of 6 s, acknowledgements paused for 413, 417 and 347 ms, and the site's lanes for up to 1.9 s. In `three-passes.toml`, each pass added 119, **123** and 114 ms to the p99, against a goal of 120.
+
+## Compression
+
+Build `0247deb` played `width/payments.toml --duration 15s` in turn, with and without `--set load.dictionary=true`. The host stole three cores in the first plain run.
+
+| Payments | p99 | Bytes between members for each of payload | µs an event, of all processes |
+|---|---|---|---|
+| Plain | 68, 45, 47 | 10.8 | 458, 412, 421 |
+| Compressed | 43, 44, 45 | 2.5 | 408, 406, 427 |
+
+## The Kafka gateway
+
+The gateway should add under 10 ms at p99 at 100,000 events/s. Build `2610d21` adds 7 to **11** to the Go client's quiet runs, on 3.8 cores. Four producers and eight consumers ran on the same machine, three times in turn. The host stole up to three cores in the first turn.
+
+```sh
+go run ./cmd/tallylab run scenarios/kafka.toml --rate 100000 --duration 10s \
+    --set setup=4s --set warm_up=3s --set drain=1s --set settings.retention_bytes=512MiB
+# for the Go client, add --set cluster.gateway=false
+```
+
+| Client | p50 | p99 |
+|---|---|---|
+| The Go client | 29, 23, 22 | 60, 35, 35 |
+| franz-go, through the gateway | 29, 27, 26 | 46, 45, 42 |
+
+## Beside CometBFT
+
+The goal is over twice any BFT peer's throughput. With the full scenario, the third release held 4.7 times the most that CometBFT 0.40.1 carried. Both had seven members, encrypted links, sync and events of 1 KB, and ran in turn on one AMD EPYC machine of 32 cores. Each row gives three runs.
+
+```sh
+go -C peers/cometbft run . -rate 30000 -duration 12s
+go run ./cmd/tallylab run scenarios/clearing.toml --rate 160000 --duration 12s --set drain=3s --set settings.retention_bytes=512MiB
+# for few clients, add --set setup=4s --set load.producers=7 --set 'load.shares=[]' --set groups.0.workers=16 \
+#     --set groups.0.joins_per_minute=0 --set groups.0.departures_per_minute=0
+```
+
+| Log | Offered a second | Carried, in thousands | p50 | p99 |
+|---|---|---|---|---|
+| CometBFT | 20,000 | 20, 22, 21 | 647, 133, 147 | 1,387, 1,032, 566 |
+| CometBFT | 30,000 | 26, 32, 30 | 2,886, 778, 1,256 | Fell behind, 1,710, 2,025 |
+| CometBFT | 60,000 | 32, 33, 34 | Fell behind | Fell behind |
+| Tallylog | 160,000 | 161, 161, 160 | 169, 118, 116 | 686, 297, 266 |
+| Tallylog, few clients | 200,000 | 201, 200, 200 | 61, 37, 54 | 102, 91, 114 |
+
+CometBFT was [tuned](measurement.md#a-fair-cometbft), and had the easier job. It had no consumers, groups or lanes, and its requests of 64 events were signed beforehand and reached the proposer through memory. An event counted once three validators had it. Its validators shared one process, and left most cores idle.
 
 ## Beside the fourth release
 

@@ -57,3 +57,9 @@ A liar's seal can add only what has a quorum's votes: a height must be reached b
 ## Tests
 
 `cut_test.go` checks the cut over 2,000 random pasts. `order/recovery_test.go` has scripted attacks, and the simulator's `testdata/planted/recovery.toml` has bugs that they must catch. In seeds with a disaster, liars withhold seals or votes, sign two seals, boast or claim nothing, and the witness checks `seal-is-final` and `cut-keeps-all`.
+
+## What a recovery keeps
+
+`cert revoke` notes each number in `MEMBER.revocations`, beside the admin's certificate, and `recover sign` has the recovery keep the last 64 certificates from there. It also keeps the reading key in `MEMBER.reading-key-note`, so revoked readers open no later event. That member's limited readers then wait for `tallylog cert reading-keys`. Both take version 6 of the rules. Before the cluster is reopened, a member must repeat each lost revocation that it did not make from a folder that signed. `recover apply` says when there may be some, and `cert list` shows which count.
+
+Admissions, departures and changes of members' keys and addresses are kept, if any broker or the plan's cluster file has them. A member whose admission was given up must be listed in its topics and groups again, and `recover apply` names it. From version 6 of the rules, so are voted reading keys and the rules themselves. A ban that was lifted comes back, unless it would leave too few members to vote. A client that knows of a key or an expulsion that the recovery lacked waits until a quorum of the voters that it knows are back, or it is given the new export.

@@ -16,7 +16,7 @@ A worker reads a payment and writes a result. The best that a user could do was 
 ## How it works, and why
 
 - **Each lane names its start, which must be the committed offset.** That makes every retry safe, so the worker never has to learn a lost outcome. It opens another producer and sends again, and the verdict tells it where the lane stands.
-- **Only lanes with results leave the ordinary path.** The plan was to switch off overtaking and repeats for the whole worker. But a lane with no results can be committed by a request, which also works on full disks. A batch has its own overtaking, or late sources would cost a worker its lanes.
+- **Only lanes with results leave the ordinary path.** My first design was to switch off overtaking and repeats for the whole worker. But a lane with no results can be committed by a request, which also works on full disks. A batch has its own overtaking, or late sources would cost a worker its lanes.
 - **The commit counts each lane's results,** so a proof names one lane and range, and not all that the worker held.
 - **Any failure of `Emit` fails the call.** Otherwise a handler that ignored the error would commit events whose results were dropped.
 - **A commit that does not open is turned back, and its session goes on.** An honest one may be signed in the era before.

@@ -209,7 +209,7 @@ The workers' records were lost a second time. The lab now saves them when it is 
 
 ## The tenth cluster
 
-The build was `5625c06`, and [the manual](../../docs/performance.md#the-full-load) has its figures. I meant to apply the package's TCP settings, but failed to copy the file, so the buffers were the kernel's defaults. Four sites again began with 1.5 to 1.9 s. So the buffers, and not the code, gave the eighth cluster's quick start.
+The build was `5625c06`, and [the goals](../goals.md#the-fifth-releases) have its figures. I meant to apply the package's TCP settings, but failed to copy the file, so the buffers were the kernel's defaults. Four sites again began with 1.5 to 1.9 s. So the buffers, and not the code, gave the eighth cluster's quick start.
 
 A site's return now cost the others 550 ms at worst, and every event was acknowledged. Its loss still cost over a second for six seconds.
 

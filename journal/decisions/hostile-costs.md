@@ -192,3 +192,7 @@ A budget by elapsed time would close it, but it would be a rule of validity that
 - Workers that send few heartbeats make every broker list them in a request twice a second, at a few bytes each.
 - With the help of f brokers, a member can get nearly twice its budget of signatures ordered.
 - A member's joins and commits can take half of what is left in the reserve of [disks that are already full](../../docs/operations.md#a-full-disk).
+
+## The bound on joins and pauses
+
+Beside `max_workers` and `max_joins_per_minute`, a member may cause only about 8,000 more moves in ten minutes once three things hold. Its moves are far ahead of the topic's events. They pass an equal share of half of what the topic may always keep beside its size. And they pass an equal share of the room that no size needs, up to `retention_bytes`. Where the sizes need the room that moves take, it may cause those only while events wait for a worker.

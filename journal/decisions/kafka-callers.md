@@ -92,3 +92,7 @@ The lab's `kafka` scenario ran at 10,000 events/s with four brokers, three times
 Large events still have three budgets: the fetcher's, the runner's and the streams'. The fetcher lends memory until an event is taken, and the other two bound what is held after that. One budget would need loans that last until the user is done, and that the fetcher can call in. That is a redesign of its flow control, and was not tried.
 
 Tests with stock clients of classic groups keep real time. sarama, kafka-go and franz-go each hold a mutex across a round trip, and a goroutine that waits for one stops made-up time.
+
+## Readers that look like consumers
+
+A consumer that has yet to hear of a restart looks like a reader. So a reader can wait for `handoff_deadline` and 10 s where one of its member's groups must stop: at its end, in a paused lane, or at an event that is rejected or for other readers. To avoid that, use a client id that no consumer has had for a day, on a gateway older than that wait. Or start from the earliest offset or a time, except in kafka-go and sarama. Before version 6 of the rules, any client id waits.

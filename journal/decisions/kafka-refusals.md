@@ -82,3 +82,15 @@ The tester changed the gateway so that it stored KafkaJS's repeat of a batch. Bo
 ## A cost to other clients
 
 A client that is set for Kafka 2.3 or earlier gives no name, and so is taken for KafkaJS. Through three lost answers on real processes, franz-go so had 317 of 1,446 records fail, and sarama 26 of 1,469. With the sixth release's gateway none failed. Nothing was doubled or wrongly acknowledged.
+
+## When a send gets an unknown error
+
+The manual names the common cases. These are all in which the gateway cannot tell a retry from new records:
+
+- The batch has a stored batch's sequences and other timestamps.
+- It opens an epoch with a record of those five batches. If the gateway can neither read them back nor find them among the last four million records that it sent, a timestamp among or just before theirs is enough.
+- The cluster has forgotten the producer, and the batch's first record is not dated within seven minutes of the present, by the gateway's clock and the cluster's.
+- The producer started before version 6 of the rules.
+- The gateway has lost the right to write, and an earlier try may be stored. Or the brokers turn its certificate away.
+
+If a KafkaJS producer is kept after that error, its later sends are stored, unless they equal the failed one or the one after that. A send with the keyed records of its last batch before a split is not refused if it also goes on in that batch's partition.

@@ -35,7 +35,7 @@ A writer is copied when it first changes after a snapshot. Entries were first la
 
 ### What goes behind a batch that is turned back
 
-A batch for former readers takes all on its heels back with it. The plan did the same for runs, but their own numbers keep them in order, so they take none. The gateway has one rule instead: a run may follow others of its partition only if they are all in flight and it continues them. That gives three things at once. A batch comes back only for a run that can then be judged, so nothing circles. Runs go again in order. An outage queues no copies, which also ended the polling of sockets for hang-ups.
+A batch for former readers takes all on its heels back with it. My first design did the same for runs, but their own numbers keep them in order, so they take none. The gateway has one rule instead: a run may follow others of its partition only if they are all in flight and it continues them. That gives three things at once. A batch comes back only for a run that can then be judged, so nothing circles. Runs go again in order. An outage queues no copies, which also ended the polling of sockets for hang-ups.
 
 A known retry gets its offset even behind a run that is owed. Otherwise a client that had given the earlier one up would be refused a stored batch until it expired.
 
@@ -55,7 +55,7 @@ It should be refused only if it can be told from later versions, and its source 
 
 `go test ./internal/kafka/appender -seeds 500` runs four real brokers and the real sessions of three gateways. Six model clients retry with new dates, renumber as librdkafka does, or reuse sequences as KafkaJS does. Gateways are killed, frozen and cut off, answers are lost, requests arrive after their client has moved on, and the cluster stops.
 
-**It found a fault in the plan's rule,** in 5 of 200 seeds. Execution took a run at sequence 0 for a writer's first if there was no entry. An unknown producer whose sequences were just wrapping had that run overtake earlier ones that had been turned back. Now a first run always says that it is one. The gateway says so unasked for a run at 0 that follows nothing, so a new producer still pays no round trip. 500 seeds passed after that.
+**It found a fault in the first design's rule,** in 5 of 200 seeds. Execution took a run at sequence 0 for a writer's first if there was no entry. An unknown producer whose sequences were just wrapping had that run overtake earlier ones that had been turned back. Now a first run always says that it is one. The gateway says so unasked for a run at 0 that follows nothing, so a new producer still pays no round trip. 500 seeds passed after that.
 
 A scripted test found a second. A new epoch's run that merely timed out made the gateway forget what was owed in the old epoch.
 

@@ -319,3 +319,11 @@ The variants ran in turn, three times, at 100,000 events/s on one 32-core machin
 In the quiet turns the gateway adds 9.9 and 6.7 ms at p99, and its first run is 11.2 above the Go client's quiet ones. So it is at the goal, with no margin. This change took 9 ms off acknowledgements, but only 0.6 and 2.6 off deliveries' p99, which is less than I had guessed. The rest of the fall from 13 to 18 had come before it.
 
 The warm heap gained about 1 ms for 512 MiB, which is within the spread, and ignoring the pace gained nothing. Neither was kept. What remains is probably the wait in the client for one of its five requests.
+
+## Defects that Kafka shares
+
+Four defects of clients also occur against Apache Kafka 4.0.2: sarama's before 1.48 after a broken connection, its failed sends during a restart, kafka-go's reordering under `acks=0`, and the doubling of unanswered records by any producer that takes a new id.
+
+## Small behaviours
+
+On SIGTERM the gateway first answers the batches that it has read. Questions about topics and groups wait out an outage. Tools that only ask for a group's offsets need no `NAME@ID`. KafkaJS is shown an empty group's state as a sentence, because offsets cannot be set.

@@ -80,3 +80,22 @@ Two arguments broke, so both stay among the known issues. Neither loses data ins
 |---|---|
 | A new bundle whose every copy is damaged in its first 12 bytes has nothing to be mended from | Its own bytes are sound on every disk, and a decided block has its hash. A search for frames with nearly the right tag would find it |
 | An expired reader opens later events, since nothing makes it forget a key | It needs to forget none. A member could publish a key for each period ahead, and give a holder only those up to its expiry |
+
+## Bounds that hold despite open bugs
+
+A worker's slow calls hold at most 64 MiB, and its other lanes of large events stop only once 32 MiB and then 32 more such calls are held. A flood of handshakes does not affect hosts that have connected before. A worker that is very short of processors, or gets no events, skips none, and gets lanes again when it is well. A refused first batch of a Kafka producer's new epoch is not stored, and records with unique ids never meet that refusal if the gateway can read or remember the last five batches.
+
+## The limits of Kafka's clients, one by one
+
+The manual sums these up in fewer rows. Each has its reason here.
+
+| Limit | What still holds |
+|---|---|
+| After a split that moves all its keys, a KafkaJS send is refused if it equals that producer's last one before the split | The program is told, and nothing is stored twice. A new producer can send it |
+| A KafkaJS send fails if it was stored and its answer was lost. Its retry has the same bytes as the program's next, equal payment | The program is told that the outcome is unknown. Nothing is stored twice, and nothing is acknowledged unless it is stored |
+| A Kafka record is stored twice if it is sent again under a new producer id, or in a new epoch from over five batches back. The resend equals a second payment, and a sixth batch tells any Kafka broker that the first was answered | Under one id, a retry of any of a partition's last five batches is stored once. An id in each payment lets consumers pass over the rest |
+| A Kafka producer is forgotten after an idle day, or 15 minutes if its member is at [the limit on pairs](../../docs/kafka.md#limits), since the protocol never says that one has gone | A later retry is refused. It passes for a new batch only if its program dated it ahead, to within seven minutes of that retry |
+| With `acks=0`, a Kafka client's records can be reordered, and it is told of no refusal. It reports success before any gateway has read the request | The gateway logs and counts each refusal, and goes on to store that client's other records |
+| A Kafka consumer that commits an offset with no event in hand, as after a seek, can pass events that only a reader with [its client id](../../docs/kafka.md#client-ids) was sent. A fetch names no consumer, so its requests are those of one that reconnected | It is never sent an event beyond such a gap until it has committed that. A client id for each program prevents it, and [the recipe](../../docs/kafka.md#settling-each-payment-once) for a shared database settles nothing past a gap |
+| A Kafka consumer that commits only between slow polls can lose lanes, and have records repeated. An owner that stalls on purpose sends the same requests | No event is skipped. One that keeps up and [commits in time](../../docs/kafka.md#groups) keeps its lanes, and hands them over with its commit |
+| [Some Kafka clients](../../docs/kafka.md#defects-of-clients) drop, repeat or commit records by their own fault, and no request shows that | The log has what the gateway acknowledged, and the gateway sends what the log has |

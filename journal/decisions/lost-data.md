@@ -37,3 +37,9 @@ A lost event is a record with an error, like one that cannot be opened. So worke
 - The unit is a bundle, an extract or a chapter. The same flipped bit in each copy lost all 2,937 events of a bundle in one trial, though the others' bytes were still on the disks. Keeping parts of bundles would change the stores and repair throughout, and was not built. Copies with different damage are [pieced together](../bugs/archives/limits-of-lost-data.md).
 - A bundle with no kept event has no offsets to vote on. A broker gives it up after some rounds in which every peer was connected, and a backup at once.
 - Damage is found by reads and the scrub. In one trial the vote came before the second of two damaged bundles was found, and a worker waited for a second vote.
+
+## How damage is found and mended
+
+A pass of the scrub ends within any retention of over a minute, but slows to 20 MiB/s while new events are held up, and pauses for up to 30 s beside [a sweep](../../docs/overload.md). A broker fetches whatever is damaged or missing from its peers. If none has a sound copy, it gathers the damaged ones, and looks for a mixture of them that has the right hash. One that is empty or far behind takes a checkpoint whose hash f+1 peers have signed. That hash proves all earlier history, so no peer is believed. In a copied folder, history behind a gap is served only once that is filled or voted lost.
+
+A broker, store or backup syncs every file of its folder as it opens it, so a copy that was just moved or restored survives a power loss before anything counts on it. On Linux, it syncs the whole file system instead if the folder has thousands of files.

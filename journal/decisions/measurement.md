@@ -104,7 +104,7 @@ whole blocks in a fixed window, which moved its last rows in steps of 6,500, so 
 cores. I guessed that the proposer synced each part of a block, but it does not, and I did not find what limits it.
 
 Tallylog's rates came from one search, on a host that was short of processors. With the full scenario it fell behind at 130,000/s and held 160,000/s.
-With few clients it held 220,000/s and fell behind at 250,000/s. So [the rates in the manual](../../docs/performance.md#beside-cometbft) are ones that it held, and may not be its highest.
+With few clients it held 220,000/s and fell behind at 250,000/s. So [the rates that were compared](earlier-figures.md#beside-cometbft) are ones that it held, and may not be its highest.
 
 ## Measuring faults on a machine that has room for them
 

@@ -17,7 +17,7 @@ The goals were that no healthy worker loses a lane in a backlog or to any f brok
 
 A source *owes* an owner a lane's next event once it has put the lane a second further behind, by stopping or [by trickling](../bugs/groups/trickling-sources.md), while the owner had credit and a clear connection (`feed/debts.go`). It owes nothing to one that has just asked anew, or whose member has it read old events for a reader or another own group. So a worker cannot make a debt by not reading, or by crowding its own member's share.
 
-Stores tell their voter, which states the debts twice a second in the request that also calls workers silent (`presence/debts.go`). A statement counts for 2 s. Execution counts a debt only if the owner has committed what that source had sent 2 s before, and nothing that it has yet to send.
+Stores tell their voter, which states the debts twice a second in the request that also calls workers silent (`presence/debts.go`). A statement counts for 2 s, or [for 6 s if no other follows](../bugs/groups/debts-that-did-not-count.md). Execution counts a debt only if the owner has committed what that source had sent 2 s before, and nothing that it has yet to send.
 
 | Brokers that owe the first uncommitted event | The event is | The lane's clock |
 |---|---|---|
@@ -31,7 +31,7 @@ A broker is short while it owes events to over f of the group's members, or to a
 
 **No f brokers excuse a hostile worker.** Both excuses need f+1 statements, and so an honest broker that really keeps that worker, or an honest member, waiting.
 
-**No f brokers make an honest worker look stalled.** If the event counts as offered, either at most f honest brokers owe it or are short, or none of the worker's honest sources owes it. In the first case f+1 honest brokers have sent it or have room to. In the second only liars hold it up. A worker turns to spares after 2 s of a holdup, which is under half the default stall age, though it waits longer while sources say that they ration it.
+**No f brokers make an honest worker look stalled.** If the event counts as offered, either at most f honest brokers owe it or are short, or none of the worker's honest sources owes it. In the first case f+1 honest brokers have sent it or have room to. In the second only liars hold it up. A worker may be slow to turn to spares, so [it is warned half way, and then asks every broker](warning-before-a-stall.md).
 
 Nothing is sent or kept while no owner waits. A debt takes about 8 bytes a lane and 9 a worker. With 4,096 lanes and 3,000 workers, each waiting at three of seven brokers, a statement has about 26 KB. One lists at most 8,192 lanes, which members share evenly.
 
@@ -112,3 +112,9 @@ These demanded the patience that the bound forbids.
 - A writer whose flood really slows over f members' other lanes makes lateness shared. Hostile owners may then be twice as late as those, in twice the part of their lanes.
 - A member that rewinds many of its own lanes at an honest source can slow its others there. With f hostile brokers that would make them withheld. No test tries it.
 - A member that replays history while its workers wait for old events has no debts stated, and so only the two other excuses.
+
+## All the bounds
+
+If one member has all the workers, a lane moves only when it stands still: for two stall ages if most of its worker's do, and otherwise for eight.
+
+With seven members at work, one can hold a quarter of the lanes, or a third while others are held back. With no backlog, each hostile member can delay an event by a stall age and a fifth, and a second. So two stay under three of the default stall ages. In a backlog they can be twice as late as honest members. Once the others have caught up, a lane that waits behind its worker's others moves for load once it has stood for four stall ages, or stalls after eight. A hostile broker can win them eight stall ages while the others are short of room. Once f+1 members have failed with a lane, each may double its delay.

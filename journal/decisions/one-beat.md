@@ -28,7 +28,7 @@ Across sites nobody reports on the beat, and blocks keep their schedule. So they
 
 | Load | Before | With the beat |
 |---|---|---|
-| `with-stores.toml` | 408, 403, 418 at 28 / 44, 26 / 42, 28 / 47 | 297, 281 at 25 / 37, 24 / 36 (the next session of the machine) |
+| `with-stores.toml` | 408, 403, 418 at 28 / 44, 26 / 42, 28 / 47 | 297, 281 at 25 / 37, 24 / 36 (on another start of the machine) |
 | `clearing.toml`, 100,000/s, quiet host | 193 at 56 / 99 | 165 to 173 at 49 / 71 to 77 |
 | The same, with 1.1 and 1.9 cores stolen | 204 at 67 / 128 | 184 at 57 / 108 |
 | 20,000/s | 685 at 54 / 105 | 606 at 46 / 69 |

@@ -17,3 +17,7 @@ A bank's trial of the product found that its figures were all the whole cluster'
 ## Status can be a second old
 
 A model that did not write the code saw `status` list a proposal as open just after it was applied, in one of five votes on real processes. A broker answers from figures that its executor sums up about once a second, and the same goes for archives and late groups. `proposal list` does not use those figures. The manual gives that age for archives and late groups. Proposals [are now current](../bugs/commands/applied-proposal-listed.md).
+
+## The audit log's summaries
+
+No caller waits for the log. If a member's lines outrun the disk, or would take more of it than they leave, its acts are counted instead. A later `summary` line says how often each certificate connected, read each topic or made each request, without addresses or offsets. Past 256 certificates at once, it names only the member. A member's admins have a share of their own. Past a share of the disk, its summaries add about 1.4 MB a day, and the server logs an error.

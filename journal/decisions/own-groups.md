@@ -39,3 +39,7 @@ A deleted group leaves its highest epoch under its name, so that a successor's f
 - Certificates' limits cannot hold a `/`, since the last release would refuse a block with such a certificate. A prefix does the job coarsely.
 - A voter's groups may have 48 KiB of settings and offsets in all, and a participant gets an eighth of a voter's quota for each group in its allowance.
 - Their ledgers count toward the topic's size. So a topic's own groups can neither join nor commit while they have added more to it than all else has, by a quarter of its size and at least 1 MiB.
+
+## The limit on ledgers
+
+A member's ledgers may get ahead of a topic's new events by what other members leave of a quarter of its size, and always by an equal share of that and by 1 MiB. On disks that are short, the quarter is of [what is kept beside the size](../../docs/sizing.md#retention). Past its limit, its own groups on that topic wait for events.

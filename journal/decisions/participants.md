@@ -20,7 +20,7 @@ The price is that each description and proposal carries those 100 KB, and that i
 
 ## Requests
 
-The plan was a bucket for each, with the sum inside the cluster's budget. That would starve nobody only if the sum fitted the slowest rate of blocks, which gives each of 1,000 about two requests a second. So allowances are overbooked, and the bucket's own instant serves as a turn, as in virtual-clock queueing. It is replicated, so a follower excuses a full block only if nobody in it had a later turn. In the test, a leader that keeps serving the same four friends is excused once. One that rotates 39 is excused until each has had a turn.
+My first design was a bucket for each, with the sum inside the cluster's budget. That would starve nobody only if the sum fitted the slowest rate of blocks, which gives each of 1,000 about two requests a second. So allowances are overbooked, and the bucket's own instant serves as a turn, as in virtual-clock queueing. It is replicated, so a follower excuses a full block only if nobody in it had a later turn. In the test, a leader that keeps serving the same four friends is excused once. One that rotates 39 is excused until each has had a turn.
 
 The first version had one part of the block, and one turn for each participant. It failed in the lab. A description weighs 100 KB, so five fit in a block, and a producer that had had its description then waited behind all the others' to open its session. Of 1,000 that started at once, some waited 10.7 s, and on an overloaded machine none had sent anything after 29 s. Commits would have waited likewise at each change of the configuration. Heavy requests now have a part and a turn of their own.
 
@@ -28,13 +28,13 @@ The first version had one part of the block, and one turn for each participant. 
 
 A server's meters charge a participant its cost times its *dilution*, so that all together count as four members. They also have one member's rate in common at no extra charge. Memory is only partly pooled: a participant can pin one largest frame on each channel, and one connection's queue. Handshakes are still limited by host, and not by member.
 
-Participants name no home member, as the plan had it. They spread over all relays by id, which needs no vote when a voter leaves. A relay scales their allowances of batches by what they use, between the scale at which all fit and four times that.
+Participants name no home member, as they did in my first design. They spread over all relays by id, which needs no vote when a voter leaves. A relay scales their allowances of batches by what they use, between the scale at which all fit and four times that.
 
 Two first guesses were wrong. A fixed two fifths of the stream's grant throttled a relay with no other users, since brokers grant little more than is in use. Dividing the host's batches evenly among its streams gave half to an idle embedded relay. With both, batches waited 201 ms at the relay against 20 ms for voters' producers (25,000 events/s, one run each on a crowded machine). They were mended together, so neither has a figure of its own.
 
 ## Groups
 
-The plan's default was that f of a group's members may stall. Twelve slow participants beside two honest voters then passed for shared trouble: after five minutes the worst lag was 225 s, and no lane had been taken. Counting every participant with a worker gives 5.8 s, so that is the default. Its cost is that an outage which honest participants share is not excused while any member keeps up, and `may_stall` is for groups that would rather trust them.
+My first default was that f of a group's members may stall. Twelve slow participants beside two honest voters then passed for shared trouble: after five minutes the worst lag was 225 s, and no lane had been taken. Counting every participant with a worker gives 5.8 s, so that is the default. Its cost is that an outage which honest participants share is not excused while any member keeps up, and `may_stall` is for groups that would rather trust them.
 
 ## Found on the way
 
@@ -67,7 +67,7 @@ On the simulated host, with 250 producers, a quarter of the budget and a relay f
 
 On real processes, 1,000 participants at 5,000 events/s had a p50 of 20 ms and a p99 of 52 ms, in one run with no control. Three alternating pairs at 15,000/s ran while other work held the machine's load average between 167 and 370, so they do not settle the aim. The participants' p99 was never, 2.6 s and 9.2 s, and the control's 2.6 s, 1.8 s and 7.1 s. No promise was broken, but the lab failed all three of the former and one of the latter for other problems, with the drain cut to 4 s. Starved like that, participants' batches waited 46 to 135 ms at the relay against 18 to 29, and relays used over half as much processor time again. The likely cause was their burst of two batches, which is slow to pass what a stall has bunched. It now also has a quarter of a second of their sure rate. In one pair on the same starved machine, that cut the wait at the relay from 42 to 25 ms. Some producers were still opening 9 s into both runs.
 
-Three pairs on a quiet machine then **missed the aim**. The participants' p99 was 1.28, 1.52 and 1.89 times the control's, for the same processor time. [The manual](../../docs/performance.md#sites-and-slow-machines) has the figures.
+Three pairs on a quiet machine then **missed the aim**. The participants' p99 was 1.28, 1.52 and 1.89 times the control's, for the same processor time. [Later pairs](earlier-figures.md#sites-and-slow-machines) met it.
 
 ### The cause
 

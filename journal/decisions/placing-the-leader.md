@@ -55,8 +55,54 @@ Pings list the quickest round trip again, which no queue lengthens. Crowding goe
 | About 2 | 20 to 1,500 |
 | Over 3 | 100 to 1,900 |
 
-- On one site, a leader resigns after about 1.5 s in which its lateness is over 100 µs, and four times that of f+1 others. It names no heir. The next in turn passes the lead on at once if it is crowded too.
+- On one site, a leader resigns after about 1.5 s in which its lateness is over 100 µs, and four times that of f+1 others. At first it named no heir, and the next in turn was to pass the lead on if it was crowded too. [That was replaced](#a-crowded-leader-passes-over-the-crowded).
 - A broker then leads on for a minute before it does that again, doubling to 16. So crowding that follows the lead moves it once round, and then ever more seldom.
 - Across sites the next in turn may be far. There lateness counts 25 times over as distance, in the choice of an heir after a minute.
 
-Liars that claim to be quiet are too few to start this, and cannot choose who follows. They could still move the lead by starving an honest leader's processors, within those waits. They would then lead in their turn and under the usual limits, as after any failure.
+Liars that claim to be quiet are too few to start this. They could still move the lead by starving an honest leader's processors, within those waits. They would then lead in their turn and under the usual limits, as after any failure.
+
+## A crowded leader passes over the crowded
+
+Two of four runs of the main job [at full size](seventh-at-full-size.md), beside two liars, had a p99 of 325 and 369 ms. The others had 67 and 159. In both, the leader changed twice. The suspects were the liars, and a timeout that had been learnt while idle. The logs cleared both: broker 0 had resigned for crowding, and broker 1 was next in turn on a worse host.
+
+| Run | Cores stolen at brokers 0, 1 and 2 | What broker 1 did | The longest time between blocks |
+|---|---|---|---|
+| 325 | 1 to 2, 4.5 to 5, and 0.1 | It led for about 3 s, at under 40 blocks a second. For 250 ms of that it heard nothing from its peers. Then it resigned | 239 ms |
+| 369 | About 2, 5.5 to 6, and 0.2 | It was over a second and 114 blocks behind, so it proposed nothing, and its resignation was late too | 303 ms |
+
+**The change itself was cheap.** The one from broker 1 to the quiet broker 2, in the first run, left 15 ms between two blocks. So the time went on a leader that could not lead, and on the backlog after it. In the second run the leader's lateness was near the threshold, and it was making over 100 blocks a second. I kept the threshold, since a change that costs 15 ms is worth making early.
+
+### The rule
+
+1. A crowded leader names the first in turn that is four times quieter, and is not crowded itself. It uses the field of the ping that names a far leader's heir.
+2. A follower on one site joins at once if it may pass over each broker between. That broker must say that it is at least 25 µs late, or not be voting in time, and f+1 others must say that they are quieter.
+3. A leader that has lost a term gets no such hearing until it has been steady for half a minute, which doubles with each term that it loses.
+
+This heir comes under the usual limits, and the handover earns no patience, as each resignation for crowding used to. If too few followers agree, the next in turn leads as before. Followers of `00f8e015` take the word only in a term that is half a minute old, and then apply their stricter limits for one round of turns. They join f+1 others' complaints at any time.
+
+| Liars | Outcome |
+|---|---|
+| Claim to be quiet under a crowded leader | They lead if only crowded brokers come before them. Those would mostly have passed the lead on |
+| Lead, and name each other | They cannot pass over the honest broker that a follower finds quietest, and rule 3 makes them wait |
+| Lead, and starve f honest brokers of blocks | Those can be passed over, within the same bounds |
+
+### The gain
+
+These are simulated, in `TestACrowdedLeaderPassesOverACrowdedBroker`. With the next in turn 400 ms behind, the longest time between blocks fell from 211 ms to 12. With it only crowded, it no longer leads at all. **Nothing was measured on separate machines.** From the seventh second on, the two runs' seconds had p99s of 72 to 120 and 105 to 202, so crowded hosts will still miss the goal. The sixth had about 265 in both, which I did not trace, nor the second run's first, which had 675 in the warm-up with no change of leader.
+
+| Option | Why not |
+|---|---|
+| Name the quietest | A liar can always seem so |
+| Each broker says in its pings that it would pass the lead on | In the first run, broker 1 did not find itself crowded for 3 s |
+| Pass over the crowded after a timeout too | Not built. Each follower would choose by itself, and every honest broker must get its turn when terms keep failing. So a leader that dies still costs a second timeout if the next is far behind |
+
+### Among mixed releases
+
+A model that did not write this ran seven brokers as processes under rules 6, at 100 events/s. It moved the leader and the next in turn to one core beside six busy loops. In each run every event was read once and in order.
+
+| Brokers of this release | What followed the resignation |
+|---|---|
+| All, or the leader and two others (twice) | The heir led within 35 ms |
+| Only the leader, in a young term | The crowded broker led for 95 ms and resigned too |
+| Only the leader, in a term of 33 s | The old followers took its word, and the heir led within 4 ms |
+| The next in turn, but not the leader | It led for 95 ms and resigned too |

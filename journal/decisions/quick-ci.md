@@ -73,3 +73,13 @@ I looked for a wasteful set-up, and found none. Three long cluster tests have a 
 ## Pinned seeds
 
 Four tests played seeds that had once found a bug. Three now script the fault, and each fails with its bug put back. The fourth already had a scripted twin, and its seed no longer did what it was kept for. Seeds 49, 99 and 149 stay, since their numbers only select a script. So do 1, 4 and 9, which vary the timing of a scripted power loss.
+
+## The last chains
+
+A run of 838 s used about 22,400 processor seconds, which is 700 s of all 32 cores. So only less work can shorten it much. Two chains ended last, on an emptying machine.
+
+| Change | Why, and what it gained by itself |
+|---|---|
+| The simulated packages' race step runs under `nice`, and no longer only in idle time | It needs 414 processor seconds, mostly on one thread, and ended last in three runs, after 789 to 912 s. Not timed |
+| The simulator's known bugs run first | They take up to 144 s each, and began near the end of their step. Not timed |
+| The timeout for a hang is 35 minutes on 32 cores, and not 20 | A package that runs in idle time had taken 15 |

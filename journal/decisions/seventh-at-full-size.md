@@ -11,6 +11,12 @@ One machine cannot carry 400,000 events/s, and at the rates that it can carry, f
 3. Does delivery now level off on the worst day, with homes that leave slow stores and spools that keep their room? Why do workers lose their connections to sources? Stores get 8 cores for this, since the machines' tunnel takes 2.5.
 4. The third cluster had the beat slower than `00f8e015`. Does a beat of 8 or 12 ms mend that, and at what cost? Do `late.toml` and `brief-day.toml` hold a second time?
 5. Does `everything.toml` keep its promises across four sites, with a real partition and loss of power?
+6. Who waits for whom, for each bundle and block, with and without liars? Do blocks that keep to no beat, eager bundles or fewer threads shorten the wait for a block?
+7. On the same servers, with the clients on few machines: what do free blocks, moving late streams, an earlier cut of slow stores and quicker pulls each gain?
+8. With free blocks, warnings before stalls and rationed appends, do the main job, `late.toml`, `brief-day.toml` and `worst.toml` hold on stores of 6 cores? What do a storm of 2,700 workers, 20,000 producers and a lost site cost?
+9. Do `brief-day.toml` and `worst.toml` hold once a ration needs a deep backlog, and handshakes that have begun end first?
+10. Why do workers still fall silent after every server is killed? Which dials and connections fail, and does it happen without turns for handshakes, or without the ration?
+11. With the last build, what is the main job's p99 beside two liars, in turn with `00f8e015`, and does the leader still change in the first seconds?
 
 Each figure is one run. "Stolen" is the cores that all hosts lost to other tenants.
 
@@ -94,3 +100,85 @@ One honest voter's host lost 5.4 of its 8 cores. That voter fell behind at once,
 | From 105 | Under 100,000. Stores' disks were full from 118 s |
 
 So delivery still decays under a lasting overload, though later than in the second cluster. Appends go on while it does, and fill the disks. Next, appends should give way to a group that is late as a whole and losing ground, long before disks are short, in a way that no stopped or hostile group can bring about.
+
+## The sixth and seventh clusters: who waits for whom
+
+[Their traces](where-time-goes.md) led to [free blocks](free-blocks.md). The seventh had 89 machines.
+
+## The eighth cluster: the main job is quicker, and the ration does harm
+
+It ran `518f7c22` on the usual shape, with stores of 6 cores and the package's TCP settings. "Covering" is that build with [the new choice of sources](lagging-sources.md), which was merged afterwards. One honest voter's host lost over 4 of its 8 cores throughout. The machines allowed each process 20,000 open files, and refused to raise that.
+
+| Main job, in this order | p50 / p99 | Servers' cores | Stolen |
+|---|---|---|---|
+| Two liars. Some machines began it up to 9 s late, by my mistake, and the leader changed twice | 56 / 325, and about 80 from its eighth second | 55 | 65 |
+| Two liars, `00f8e015` | 39 / 87 | 64 | 46 |
+| Two liars, covering | 42 / 67 | 52 | 53 |
+| Healthy | 45 / 79 | 53 | 66 |
+| Healthy, `00f8e015` | 58 / 102 | 61 | 74 |
+| Healthy, covering | 52 / 104 | 50 | 60 |
+
+Agreement took 5 to 14 ms in these, by how crowded the fifth voter was, and that moved the medians more than the builds did.
+
+| Run | Result |
+|---|---|
+| `late.toml` | Usual after 8 s, at up to 1,660,000/s. Acknowledgements' p99 was 127 |
+| `brief-day.toml` | No lane was lost, and the steady p99 was 91. **It failed,** since it was usual only after 18 s |
+| `worst.toml` | **It failed.** Appends never caught up after the rush, and delivery never did after the kill. Healthy workers lost 7,870 lanes, all after the kill. No event was lost, and every promise held |
+| 2,700 workers join 300 within 3 s, on 4,096 lanes | No lane was lost, and none stood still for over 0.8 s. The worst second's p99 was 840, and about 200 once all had joined |
+| 20,000 producers | 134 / 374, with no send refused. The first three seconds had a p99 of about a second |
+| Four sites, and the leader's is silent for 10 s | 166 before. The others' p99 was 1,800 and 980 in the first two seconds, and about 340 until the site came back. That cost two seconds of about 1,000. No lane was lost |
+
+[The ration of appends](appends-give-way.md#at-full-size-it-fired-falsely) caused the first failure, and the first part of the second. With 3,000 workers or 20,000 producers, the first wall was the loop of execution on crowded voters, which was 77 and 88% busy. Most of the 20,000 producers' time went on waiting for their turn to send, a mean of 75 ms.
+
+## The ninth cluster: half of the last release's tail, and the worst day fails again
+
+It ran `ea8e8272`, with 86 to 114 cores stolen.
+
+| Run | Result |
+|---|---|
+| Two liars, `00f8e015`. Some machines began it up to 4 s late, within its 11 s of setting up | 101 / 333, with 114 cores stolen |
+| Two liars | 63 / 159, with 102 stolen |
+| `brief-day.toml` | No lane was lost, and the steady p99 was 166. It was usual after 15 s, with appends rationed to 530,000 a second or more. The run failed only because one liar had no chance to tell one lie |
+| `worst.toml` | **It failed as before.** The ration began in the rush and never ended, and 8,013 lanes were lost after the kill |
+
+## The tenth cluster: the worst day levels off, but is never usual
+
+It had 112 to 127 cores stolen, and one honest voter lost 4.3 to 5.5 of its 8. Three short runs that counted dials found [why workers fell silent](../bugs/brokers/producers-crowd-out-workers.md). The rest followed, each with the fix that was at hand.
+
+| `worst.toml` | Acknowledged, of 64 million | The group's largest backlog | Lanes lost | Any event lost? |
+|---|---|---|---|---|
+| No ration | 34 million. Disks were full at 83 s | 21.6 million | 273 | Not judged |
+| A ration that begins 6 s later, and grows slowly | 56 million | 2.7 million | 12 | No |
+| **`3c1b114e`,** whose ration grows quickly while the group is level | 60.6 million | 2.2 million | 6 | No |
+
+So the ration is what keeps these machines from collapsing, and the restart no longer ends sessions. **All three runs failed.** Beside the liars and that voter, the machines could deliver only about the load itself, so the rush's backlog stayed at the producers. Members share a ration evenly, so it gathered at the busiest, whose sends waited up to two minutes. The last build's appends still swing between 290,000 and 590,000 a second, every 8 s or so. In the 12 s after the load ended they fell to 280,000, though producers had events waiting, and I did not trace that.
+
+`brief-day.toml`, with the second of those builds, lost no lane and was usual after 19 s. No ration held it back then, so the machines' spare capacity decided that. The main job beside two liars, with the last build, had 60 / 369. Its leader changed twice in the first seconds, and its later seconds had a p99 of 105 to 171.
+
+Reading its records later showed two more things. [A full relay starved some of its producers](../bugs/brokers/full-relay-starved-producers.md), which explains the waits of minutes. And five of the six lost lanes were [a leaving worker's](../bugs/groups/debts-that-did-not-count.md), whose time ran out in the outage.
+
+## The eleventh cluster: the last build is no quicker on very crowded hosts
+
+It ran `34bc3224`, on what was left of the budget: 99 machines with 485 cores. Voters and stores were as usual, with 21 relays. The producers shared 6 machines of 4 cores, and the workers 22. Other tenants took 16 to 28% of all cores, where they had taken 6 to 18% of the usual shape's. In each of the four runs that I looked at, four to six of the seven voters lost 1.4 to 5.5 cores.
+
+| Run, in this order | p50 / p99 | Acknowledgements' p99 | Servers' cores | Stolen | Leader changes |
+|---|---|---|---|---|---|
+| Two liars | 133 / 748 | 256 | 55 | 97 | 0 |
+| Two liars, `00f8e015` | 128 / 333 | 223 | 57 | 80 | 1 |
+| Healthy. **It failed,** since a worker lost a lane | 174 / 3,277 | 445 | 51 | 134 | 0 |
+| Healthy, `00f8e015`. It failed, since sends were not acknowledged in time | 228 / 3,277 | 3,400 | 54 | 116 | 0 |
+| Two liars | 122 / 727 | 471 | 50 | 86 | 1 |
+| Two liars, `00f8e015` | 128 / 579 | 369 | 62 | 93 | 0 |
+| `late.toml` | | 7,782 | 60 | 106 | 1 |
+
+No promise broke. **Beside liars the last build had the worse tail in both pairs.** The hosts changed so much between runs that two pairs can neither show nor rule out that the build is the cause. Earlier builds of these rules had the better tail in two pairs, and one machine shows none of this.
+
+- In the first run, every workers' machine had a p99 of 600 ms or more, from the eleventh second on. Two honest voters were crowded and a third member had a slow store, so beside the liars only two members were sound.
+- In the healthy run and the second with liars, one workers' machine lost 2.4 to 2.6 of its 4 cores. It had a twenty-second of the events, so it set the p99. Its own was 8,684 and 2,294, and the other machines' 451 to 799. The lane was lost in that run's thirteenth second, while its worker waited for vouchers and commits.
+- Both times that the leader resigned, it named the quiet fourth broker, and passed over two crowded ones. The longest gaps in acknowledgements in those runs were 29 and 60 ms, where a change had cost 239 and 303 between blocks.
+- **`late.toml` missed both goals.** The group drained at 615,000 events/s and was level after 16 s, but producers were still 3 s behind when the load ended.
+
+## What was not run
+
+The budget for machines went on the worst day's failures. `worst.toml` and `brief-day.toml` did not run with the last build. Nothing ran on 1,000 machines, with 13 voters or at 2 million events/s, and `everything.toml` did not run across sites again.

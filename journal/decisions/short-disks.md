@@ -73,3 +73,9 @@ On real processes, a topic of 16 MiB and 4,096 lanes got two events a second bes
 ### What is left
 
 A busy topic decides how often a quiet one must list its lanes. So on disks that lack [the room for lists](../../docs/sizing.md#disk), a busy topic can bring each writer of a wide, quiet one to wait, until there is room or the lists expire. That room is bounded by the quiet topic's own size and lanes, whatever others do. Hashes reach the disks only when chapters go, so those of sends that were taken earlier can still arrive once the disks are short.
+
+## What counts toward a size
+
+Groups' ledgers and a slow topic's lists of lanes count toward its size only in proportion to its events. With one group, events keep at least half of the size. The rest is kept beside the size, as are the hashes of other topics' events from sends that span topics, and none of that ever pushes an event out.
+
+If those bytes take room that the sizes need, the member that adds more must wait. Its sends to that topic wait, or its small commits are refused so that other members take its lanes. If no member can, all of the topic's sends wait. `tallylog topic describe` says why, and sends resume by themselves once the disks have room or those bytes reach their age. Moves of lanes and the ledgers of members' own groups are [limited](../../docs/costs.md) too.

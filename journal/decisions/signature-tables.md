@@ -102,7 +102,7 @@ Brokers' checks of batches are about 5% of that scenario, and 6% of a store at f
 |---|---|---|
 | Three of seven brokers check each stream, and say so in their reports | 2.5% | A bundle would wait for the slowest of three, and not the fifth of seven. One dead checker needs a timer, and a second pass over bundles that a store has let go. WRITEs for eager bundles would need a second set of bits |
 | Five of seven check, and nothing is said | 1.3% | Any quorum then has three checkers, so no format changes. But a bundle can wait across a change of voters, after which others skip it, and four that skipped and a liar are a quorum. Honest brokers would also pass on forged bundles, for which their peers cut them off |
-| A relay takes its own member's producers on trust | 1% | One stolen or faulty producer's key could then have the relay's bundles refused, and hold up all of the member's appends |
+| A relay takes its own member's producers on trust | 1% | One stolen or faulty producer's key could then have the relay's bundles refused, and hold up all of the member's appends. [A later form](costs-on-the-way-in.md#the-relays-trust) bounds that |
 
 With any of the first two, more than f liars could also have a forged event appended, where now each honest broker refuses it.
 

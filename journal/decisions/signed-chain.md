@@ -25,3 +25,7 @@ None of these was a matter of speed, so there are no timings. Before a recovery 
 | What happens to an unanswered request? | The same body is signed again. Its id covers no signature, so it is executed once | A new request, which could run twice. It is still voided if its date does not fit the new time, if it has vouchers, or if its configuration was lost |
 | How is a lost configuration known? | By the position of the first read that showed it | A kept version in the opening. That would be a second judge, and a carried block can put another change in the same version |
 | Do changes of keys get the era's kind of certificate? | Yes, from the fifth rules: see [voters](voters.md) | Keeping f+1 confirmations, which are now followed only for earlier rules |
+
+## A link after a recovery
+
+If the chain lacks anything that a recovery keeps, such as new rules or reading keys, a quorum of its last voters sign the configuration in force as a further link. Every voter that did not open an era adds its own ACCEPT on entering it, for clients that know of keys which were given up.

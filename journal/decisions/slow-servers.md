@@ -22,7 +22,7 @@ A relay that falsely says it is slow only loses producers. One that falsely says
 
 On real processes, streams left both stores within about a second of the fault, and all six producers had left the relay within three. Two runs with 10 and 14 of 32 cores stolen had acknowledgements at a p99 of 150 and 223 ms. Runs without faults just before them had 248 and 122, with 13 and 6 stolen.
 
-On a quiet host, three runs of 20 s had acknowledgements at a p99 of 54, 55 and 53 ms, and deliveries at 44, 44 and 43. That build also had this round's cheaper blocks and wake-ups, and moved slow workers' lanes. The three seconds after the faults began, which the scenario leaves out, had deliveries at 500 to 890 ms.
+On a quiet host, three runs of 20 s had acknowledgements at a p99 of 54, 55 and 53 ms, and deliveries at 44, 44 and 43. That build also had the later, cheaper blocks and wake-ups, and moved slow workers' lanes. The three seconds after the faults began, which the scenario leaves out, had deliveries at 500 to 890 ms.
 
 ## What I got wrong
 

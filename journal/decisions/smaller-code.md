@@ -46,6 +46,14 @@ The rest was searched by those tools, and not read whole. At that rate, reading 
 | Fixtures outside the lab, such as `brokertest` | 1,140 | Several packages' tests use each, so they cannot be test files |
 | `fetch.NewReader`, `LaneView.Path` and the like, which only tests call | 30 | Their callers would grow by more |
 
+## Later moves
+
+The top of the repository had 42 test files, and has 8. The others are in `internal/apitest` or beside their code, under the same names. Those that play a hostile writer or admin need private names, so they stay, and share their rigs with `apitest`. To move them too would have put their hooks in the code that ships.
+
+The commands' lines, pipes and files are now `tool/lineio`, and a worker's batch sizes `sdk/batchsize`. `bridge_room.go` stays in the public package, since it reads and writes a `Stream`'s private fields.
+
+A later search for six equal lines, outside imports, tests and generated files, found three pairs. Two are the public copies of settings and credentials, and one is the first fields of two `Config` types.
+
 ## Cuts that need a decision
 
 | Cut | Lines | What it costs |

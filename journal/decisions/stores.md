@@ -20,7 +20,7 @@ Calling it directly would save one more queued function, but a direct `Keep` cou
 an earlier `Discard` of the same bundle, and the store would then delete what the voter had just reported. Pulls are rare, so order was worth more.
 Repair's bundles stay on the bulk connection, since filing says afterwards what is really there.
 
-**The voter times writes itself.** The plan had each store report its oldest unfinished write. The voter already knows when it sent each order, and its
+**The voter times writes itself.** My first design had each store report its oldest unfinished write. The voter already knows when it sent each order, and its
 figure also covers a slow link. Both ends count ticks and not the clock, so a process that was paused does not drop all its peers on waking.
 
 **Slow is relative.** Dropping a store costs a rejoin and a resend of its streams. If every disk of a member is slow, that only adds work, so a store is
@@ -305,7 +305,7 @@ one call, and a crash between the two steps leaves only a loose bundle.
 
 ### Freeing what was passed
 
-The plan was to remember the loose bundles that each store shows when it connects, and to judge them at the next checkpoint. That misses three cases: bundles written after the
+My first design was to remember the loose bundles that each store shows when it connects, and to judge them at the next checkpoint. That misses three cases: bundles written after the
 store connected and then jumped over, a pulled bundle that lands after its chapter was filed, and a mended one whose chapter expires first. Each would be carried from segment to segment for ever.
 
 So the order is turned round. The voter remembers only a checkpoint's streams. Once history is whole through that checkpoint, it asks every store what is loose, and discards what the streams have passed.

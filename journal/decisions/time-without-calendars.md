@@ -38,3 +38,11 @@ time at twice the pace at most, and jumps only after a day.
   behind. It now starts at the step from nearest below.
 - With all clocks past the dates of certificates, replicated state lost nothing, but clients took the brokers' refusals as final and stopped. They now wait if
   their own clock says that the certificate is valid.
+
+## The calendar's rules under version 7
+
+*Block time* gives events their dates, and judges those of certificates. It steps, forward or back, only as far as a quorum's calendars all say that it must. A calendar that is behind the last block holds back no step forward. It also steps forward, as after an outage, when f+1 brokers are *sure* of their calendars. A broker is sure if it has heard that most of all brokers' have reached its own, and that at most f are behind. Until it is sure, or more than f calendars speak against its own, a broker whose calendar is past block time reports no bundles.
+
+A block's date then moves by up to a second either way, to what f+1 calendars have reached. So many honest brokers had each of its events when they reported. With right clocks, an event is therefore dated between its send and its acknowledgement. Followers replace a leader that leaves block time over a second behind.
+
+Across sites, a leader proposes bundles before others have reported them. Such a block is dated no earlier than the leader's own report, and a follower counts for those bundles only once its calendar has reached that too. So a lying leader cannot date them late, but can date them about a second early.

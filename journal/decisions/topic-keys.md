@@ -51,3 +51,9 @@ On a `tallylog dev` cluster, one producer sent 1,200,000 events to a private top
 - Earlier events stay open to a revoked holder.
 - A limited holder cannot open what was sent under the member's key. To open that without the key would take one shared secret for each envelope, and so a read of the whole backlog when the certificate is issued.
 - The CA must reach the cluster to publish. The format would allow a signed publication to be carried out by hand, but no command does that.
+
+## Limits on publishing
+
+A member may publish once in ten minutes, after a burst of 16. Its keys for topics that do not exist yet may add 1.5 MiB to the cluster's history between two votes.
+
+A participant has such keys from version 6 of the rules, and only for the private topics that it reads, so it runs the command once it reads another. It may publish 16 times, and once more for each of those topics. A vote that changes its allowance or keys starts that count again.

@@ -56,7 +56,8 @@ defaults:
     pod: {}
     serviceAnnotations: {}
     service: {}
-  # A voter or store keeps 512 MiB of heap warm even when idle, and less under a limit below 4Gi. It caches 512 MiB more.
+  # GOMEMLIMIT is nine tenths of limits.memory. An idle voter keeps 512 MiB of heap warm and a store 1 GiB, but at most an eighth of that.
+  # Each caches 512 MiB more.
   voter:
     resources:
       requests: {cpu: 2, memory: 4Gi}

@@ -20,8 +20,9 @@ const (
 	owedAfter = time.Second
 	// An owner has up to commitSurveys to commit what it is sent.
 	commitSurveys = 8
-	// Debts are told at one survey in tellEvery.
-	tellEvery = 2
+	// Debts are told at one survey in tellEvery, and at any that is lateSurvey after the last.
+	tellEvery  = 2
+	lateSurvey = statusPeriod * 3 / 2
 	// toldLanes bounds those of several workers that are told together, so that they fit a home's message.
 	toldLanes = 1024
 )
@@ -60,28 +61,33 @@ func (c *consumer) noteCongestion() {
 
 // survey reports whether the source owes the next event, and how many of those before it the owner need not have committed yet.
 // Those are of at most half the subscription's time, so that asking anew is no way to commit nothing.
-func (w *wait) survey(next uint64, waiting bool) (owed bool, recent uint64) {
-	w.surveys++
+func (w *wait) survey(next uint64, waiting bool, passed time.Duration) (owed bool, recent uint64) {
+	if w.surveys++; w.surveys == 1 {
+		passed = statusPeriod // the rest was before it asked
+	}
 	w.offsets[w.surveys%len(w.offsets)] = next
 	hindered := w.hindered
 	if w.hindered = false; hindered || !waiting {
-		w.lost = max(w.lost-statusPeriod, 0)
+		w.lost = max(w.lost-passed, 0)
 		return false, 0
 	}
-	w.lost = min(w.lost+statusPeriod, 2*owedAfter)
+	w.lost = min(w.lost+passed, 2*owedAfter)
 	return w.lost > owedAfter, next - w.offsets[(w.surveys-min(w.surveys/2, commitSurveys))%len(w.offsets)]
 }
 
-// surveyDebts tells nothing while no owner waits.
+// surveyDebts tells nothing while no owner waits. It goes by the clock, since surveys come late on just the feeds that owe most.
 func (f *Feed) surveyDebts() {
+	now := f.cfg.Loop.Now()
+	passed := now.Sub(f.surveyedAt)
+	f.surveyedAt = now
 	if f.cfg.Owes == nil || f.cfg.Trust.Cluster().Rules() < identity.SeventhRules {
 		return
 	}
 	var diversions map[*account][]string
 	debts, lanes := &wire.Debts{}, 0
 	for _, c := range f.consumers {
-		debt := c.surveyWaits()
-		if debt == nil || f.surveys%tellEvery != 0 {
+		debt := c.surveyWaits(passed)
+		if debt == nil || f.surveys%tellEvery != 0 && passed < lateSurvey {
 			continue
 		}
 		if diversions == nil {
@@ -102,7 +108,7 @@ func (f *Feed) surveyDebts() {
 }
 
 // surveyWaits returns what the consumer is owed, or nil.
-func (c *consumer) surveyWaits() (debt *wire.Debt) {
+func (c *consumer) surveyWaits(passed time.Duration) (debt *wire.Debt) {
 	if len(c.owned) == 0 {
 		return nil
 	}
@@ -112,7 +118,7 @@ func (c *consumer) surveyWaits() (debt *wire.Debt) {
 		if s == nil {
 			continue
 		}
-		if owed, recent := s.wait.survey(s.next, receptive && s.awaitsSource()); owed {
+		if owed, recent := s.wait.survey(s.next, receptive && s.awaitsSource(), passed); owed {
 			if debt == nil {
 				debt = &wire.Debt{Worker: c.hello.Worker}
 			}

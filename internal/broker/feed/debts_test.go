@@ -71,3 +71,20 @@ func TestAFeedTellsOfNoDebtBeforeTheSeventhRules(t *testing.T) {
 		t.Error("the owner did not wait for the disk")
 	}
 }
+
+func TestAFeedWhoseSurveysComeLateTellsOfADebtAtEach(t *testing.T) {
+	told := 0
+	r := newRig(t, Config{Owes: func(*wire.Debts) { told++ }})
+	r.append(10, 0)
+	r.RunFor(ms)
+	r.feed.emptyCache()
+	r.readTime, r.machine.TimerLag = time.Minute, 2*statusPeriod
+	r.worker().subscribe(plenty, 0)
+	if r.RunFor(2 * time.Second); told == 0 {
+		t.Fatal("it owes nothing after 2 s")
+	}
+	told = 0
+	if r.RunFor(12 * statusPeriod); told != 4 {
+		t.Errorf("it told of the debt at %d of four surveys", told)
+	}
+}

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
-// signedEnds is signedHeads for workers of several topics, whose every head is paired with its lane's ends. No block's root has those.
+// signedEnds stands in for the block's root for workers of several topics, whose every head is paired with its lane's ends.
 type signedEnds struct {
 	root   *wire.Signed // nil until the latest block's first such delivery
 	tree   proof.Tree
@@ -79,4 +79,9 @@ func (e *signedEnds) sign(first *consumer, parts []*wire.FeedPart) {
 	}
 	e.tree = proof.NewTree(e.leaves)
 	e.root = delivery.SignTree(f.notary, f.history(), e.tree)
+}
+
+// hasTurn reports whether the consumer is about to be sent the latest block. One that never reads would otherwise cost leaves at every block.
+func (c *consumer) hasTurn() bool {
+	return len(c.due) > 0 && !c.congested() && (c.turnCame || c.owedTurn || c.turns().falls(c.number, c.feed.block.Height))
 }

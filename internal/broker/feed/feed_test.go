@@ -505,3 +505,20 @@ func TestALimitedCertificateIsFedOnlyWhatItNames(t *testing.T) {
 		}
 	}
 }
+
+func TestAConsumerThatAwaitsAHeightIsToldOnceAndNoSooner(t *testing.T) {
+	r := newRig(t, Config{})
+	p := r.reader(0)
+	awaited := r.feed.block.Height + 2
+	p.send(&wire.FeedUp{AwaitHeight: awaited})
+	r.RunFor(5 * ms)
+	for range 3 {
+		r.append(100, 0)
+		r.RunFor(5 * ms)
+	}
+	p.send(&wire.FeedUp{AwaitHeight: awaited})
+	r.RunFor(5 * ms)
+	if told := p.deliveries; len(told) != 2 || told[0].Height != awaited || told[1].Height != r.feed.block.Height || !p.status.TellsHeight {
+		t.Errorf("awaiting %d twice, it was told %v", awaited, told)
+	}
+}

@@ -33,6 +33,7 @@ type rig struct {
 	keys       *identitytest.Keys
 	log        *statetest.Log
 	feed       *Feed
+	machine    *simhost.Machine // the feed's
 	truth      map[uint32][]lane.Entry
 	reads      int
 	sweptBelow uint64 // what its surveys say
@@ -50,7 +51,7 @@ func newRigOf(t testing.TB, cfg Config, keys *identitytest.Keys) *rig {
 	cfg.Trust, cfg.Notary, cfg.History = identity.NewTrust(keys.Cluster), keys.Notary(0), r
 	p := r.Machine(keys.Cluster.Member(0).Address).Start(cfg.Trust, keys.Credential(0, identity.Broker))
 	cfg.Loop, cfg.Network, cfg.Log = p.Loop, p.Network, p.Log
-	r.feed = New(cfg)
+	r.feed, r.machine = New(cfg), p.Machine
 	r.feed.SetServing(true)
 	r.log.Executed = func(_ *control.Decided, o *state.Outcome) {
 		for _, run := range o.Runs() {

@@ -40,6 +40,7 @@ func (c *consumer) followSession() {
 		c.wakeAll()
 	}
 	if grants := c.grantsHere(); !slices.Equal(grants, c.owned) {
+		c.logStalls(grants)
 		c.own(grants)
 		c.reviewWant()
 	}

@@ -15,7 +15,6 @@ type watchers struct {
 	waiting byNext
 	open    int // subscriptions
 	shelf
-	leaf int // its place among the heads that were last signed with it
 }
 
 func (f *Feed) watchersOf(id lane.ID) *watchers {

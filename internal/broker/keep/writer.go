@@ -140,6 +140,7 @@ func (w *Writer) finish(group []Write, err error) {
 	w.setWriting(false)
 	w.Start()
 	for _, one := range group {
+		measure.BundleWritten.OfBundle(one.Bundle.Stream, one.Bundle.Number, 0).At(w.loop.Now())
 		one.Done(err)
 	}
 	w.Finished()

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -179,6 +180,9 @@ func (s *supplier) queued() (bytes int) {
 // Denial is nil if a peer may have whole bundles and checkpoints, which hold every topic. An admin
 // may have the topics that its member does not read, since it is master of a broker that has them.
 func Denial(c *identity.Cluster, p identity.Peer) error {
+	if closure := identity.ReadingClosure(c, p); closure != nil && !p.Roles.Has(identity.Broker|identity.Admin) {
+		return errors.New(closure.Reason)
+	}
 	if err := CertificateDenial(c, p); err != nil || p.Roles.Has(identity.Broker|identity.Admin) {
 		return err
 	}

@@ -47,7 +47,7 @@ func (k *keeper) fillExtracts(gaps []datadir.ExtractGap, progress bool, done fun
 		if !k.cfg.Store.CanExtract(d.gap.Height) {
 			k.warn(datadir.Gap{Height: d.gap.Height}, err)
 		}
-		k.giveWay(k.cfg.Loop.Now().Sub(since), func() { k.fillExtracts(gaps[1:], progress || err == nil, done) })
+		k.giveWay(k.cfg.Loop.Now().Sub(since), func() bool { return false }, func() { k.fillExtracts(gaps[1:], progress || err == nil, done) })
 	}
 	fetched := func(ok bool) {
 		if ok {

@@ -59,7 +59,7 @@ func (k *keeper) fillPieces(summary *chapter.Summary, ahead bool, done func(erro
 		put = k.cfg.Store.PutChapterAhead
 	}
 	asked, whole := 0, true
-	k.streamFirst(func() bool { return whole && asked < summary.Pieces() }, func(ended func()) (bytes int) {
+	k.streamFirst(summary.Height, func() bool { return whole && asked < summary.Pieces() }, func(ended func()) (bytes int) {
 		d := pieceDownload{summary, body, asked}
 		asked++
 		k.fetch(d, func(ok bool) {

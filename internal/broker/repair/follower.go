@@ -73,7 +73,7 @@ func (f *Follower) Checkpoint(done func(*datadir.Snapshot)) {
 // Bundles stores some that recent blocks order, and leaves them loose. Its error is datadir.ErrFull, or means that some were not supplied.
 func (f *Follower) Bundles(refs []batch.Ref, done func(error)) {
 	var failed error
-	f.keeper.stream(func() bool { return len(refs) > 0 && failed == nil }, func(ended func()) (bytes int) {
+	f.keeper.stream(0, func() bool { return len(refs) > 0 && failed == nil }, func(ended func()) (bytes int) {
 		// Their sizes are unknown, so few are asked for at once.
 		names := make([]payloads.Name, min(len(refs), maxPulled/8))
 		for i := range names {

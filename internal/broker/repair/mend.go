@@ -74,7 +74,7 @@ func (m *mending) start(lacking []payloads.Name) {
 	}
 	m.cfg.Log.Info("filling in history from peers", "height", m.filing.Height, "bundles", len(lacking))
 	m.lacked, m.wanted = lacking, lacking
-	m.stream(m.goesOn, m.fetchPiece, m.finish)
+	m.stream(m.filing.Height, m.goesOn, m.fetchPiece, m.finish)
 }
 
 func (m *mending) goesOn() bool {

@@ -22,6 +22,8 @@ const (
 	failureDelay = 200 * time.Millisecond
 	// A peer that drags out such an answer past minTimeout is not asked for so many times the excess.
 	shunFactor = 4
+	// What a peer supplies while it keeps a group waiting is taken from that group, so it counts as so many times slower.
+	shortFactor = 16
 )
 
 // answer is what a peer sent. It is empty if the peer lacks the data or did not answer.
@@ -41,6 +43,7 @@ type peer struct {
 	delay   delay     // of all that it was asked, which ranks it
 	answers delay     // of those that it gave
 	shunned time.Time // until then
+	short   bool      // it keeps a group waiting
 	waiting []*call
 	refills int      // that stores are pulling from it
 	pulled  int      // the bundles of those
@@ -186,7 +189,12 @@ func (p *peer) load() time.Duration {
 	return time.Duration(1 + len(p.waiting) + p.refills + len(p.queue))
 }
 
-func (p *peer) cost() time.Duration { return p.delay.Mean * p.load() }
+func (p *peer) cost() time.Duration {
+	if p.short {
+		return shortFactor * p.delay.Mean * p.load()
+	}
+	return p.delay.Mean * p.load()
+}
 
 // quickestFirst returns those that are worth asking.
 func quickestFirst(peers []*peer) []*peer {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -78,6 +79,8 @@ type Config struct {
 	Delay func() time.Duration
 	// Trailing, if set, says whether new blocks are queueing for their bundles. It is called on Loop.
 	Trailing func() bool
+	// Commits, if set, returns where the groups stand, and which brokers keep them waiting. It is called on Loop.
+	Commits func() []group.Commits
 	// Awaited, if set, returns a decided bundle that no store or peer has supplied for long, or nil. Spliced gets it, if it can be put together.
 	Awaited func() *batch.Ref
 	Spliced func(*batch.Bundle)

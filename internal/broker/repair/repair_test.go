@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/voter/hub"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
+	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -27,6 +28,7 @@ type cluster struct {
 	*simhost.World
 	delayed  bool
 	delay    time.Duration
+	commits  []group.Commits
 	t        *testing.T
 	script   *datadirtest.Script
 	machines []*simhost.Machine
@@ -82,6 +84,7 @@ func (c *cluster) start(id wire.Seat, lies ...string) *node {
 		Fatal:          func(err error) { c.t.Errorf("broker %d: %v", id, err) },
 		Delayed:        func() bool { return c.delayed },
 		Delay:          func() time.Duration { return c.delay },
+		Commits:        func() []group.Commits { return c.commits },
 		MembersChanges: func() []*wire.MembersChange { return changes },
 		Fetched: func(snapshot *datadir.Snapshot, done func()) {
 			must(c.t, n.store.Install(snapshot))

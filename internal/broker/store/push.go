@@ -16,10 +16,11 @@ import (
 )
 
 const (
-	// Bundles wait for one part in gapsPerDelay of the time that ordering them takes, so that many share a frame.
-	gapsPerDelay           = 3
-	minPushGap, maxPushGap = 4 * time.Millisecond, 12 * time.Millisecond
-	// Bundles come late in spells, so the gap is least for hurryFor after a home had to ask for one.
+	// A bundle waits for one part in waitsPerDelay of the time that ordering takes, so that all those of its beat share a frame.
+	waitsPerDelay, maxPushWait = 3, 12 * time.Millisecond
+	// pushGap is the least time between frames.
+	pushGap = 4 * time.Millisecond
+	// Bundles come late in spells, so none waits longer than that gap for hurryFor after a home had to ask for one.
 	hurryFor = 100 * time.Millisecond
 	// deepQueue is how much may wait for a home before it has to ask for events.
 	deepQueue = 4 << 20
@@ -33,10 +34,10 @@ type pusher struct {
 	homes  []*expectant
 	routes lane.Table[[]*expectant]
 	// own is this store's home, which has no connection.
-	own     expectant
-	keepOwn func(batch.Ref, []*batch.Item)
-	resting bool // since the last frames went
-	askedAt time.Time
+	own             expectant
+	keepOwn         func(batch.Ref, []*batch.Item)
+	next            *loop.Alarm // for flush
+	sentAt, askedAt time.Time
 }
 
 // expectant is a sibling's live connection.
@@ -96,26 +97,28 @@ func (p *pusher) push(b *batch.Bundle) {
 		clear(e.taken)
 		e.taken = e.taken[:0]
 	}
-	if !p.resting {
+	if wait := p.wait(); wait <= 0 {
 		p.flush()
+	} else if slices.ContainsFunc(p.homes, func(e *expectant) bool { return len(e.body) > 0 }) {
+		p.next.Within(wait)
 	}
 }
 
 func (p *pusher) flush() {
-	p.resting = false
 	for _, e := range p.homes {
-		p.resting = e.flush() || p.resting
-	}
-	if p.resting {
-		p.loop.After(p.gap(), p.flush)
+		if e.flush() {
+			p.sentAt = p.loop.Now()
+		}
 	}
 }
 
-func (p *pusher) gap() time.Duration {
-	if p.loop.Now().Sub(p.askedAt) < hurryFor {
-		return minPushGap
+// wait is how long a bundle that comes now may stay.
+func (p *pusher) wait() time.Duration {
+	now, most := p.loop.Now(), maxPushWait
+	if now.Sub(p.askedAt) < hurryFor {
+		most = pushGap
 	}
-	return min(max(p.delay()/gapsPerDelay, minPushGap), maxPushGap)
+	return max(min(p.delay()/waitsPerDelay, most), pushGap-now.Sub(p.sentAt))
 }
 
 func (e *expectant) take(ref batch.Ref) {

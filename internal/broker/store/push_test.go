@@ -50,7 +50,7 @@ func TestAnEventThatIsAskedForAheadOfItsPushCrossesOnce(t *testing.T) {
 	from, home := r.stores[0], r.stores[1]
 	home.Live().Expect(firstLane)
 	r.RunFor(storelink.TickEvery)
-	from.pusher.resting = true
+	from.pusher.sentAt = r.Now().Add(time.Hour)
 	b := r.bundle(0, 100)
 	if err := r.send(from.Process, b); err != nil {
 		t.Fatal(err)
@@ -64,9 +64,10 @@ func TestAnEventThatIsAskedForAheadOfItsPushCrossesOnce(t *testing.T) {
 		t.Errorf("the read gave %d bytes that are not the %d pushed", len(got), len(pushed))
 	}
 	from.pusher.delay = func() time.Duration { return time.Second }
-	hurried := from.pusher.gap()
-	if r.RunFor(hurryFor); hurried != minPushGap || from.pusher.gap() != maxPushGap {
-		t.Errorf("frames then went every %v, and later every %v", hurried, from.pusher.gap())
+	from.pusher.sentAt = time.Time{}
+	hurried := from.pusher.wait()
+	if r.RunFor(hurryFor); hurried != pushGap || from.pusher.wait() != maxPushWait {
+		t.Errorf("bundles then waited %v, and later %v", hurried, from.pusher.wait())
 	}
 }
 
@@ -141,7 +142,7 @@ func (s *testStore) peek(t *testing.T, p payloads.Part) []byte {
 
 func TestBundlesShareFramesForLongerWhereOrderingIsSlow(t *testing.T) {
 	const ms = time.Millisecond
-	for delay, gap := range map[time.Duration]time.Duration{0: minPushGap, 24 * ms: 8 * ms, time.Second: maxPushGap} {
+	for delay, gap := range map[time.Duration]time.Duration{0: pushGap, 24 * ms: 8 * ms, time.Second: maxPushWait} {
 		r := newRig(t, 2)
 		from, home := r.stores[0], r.stores[1]
 		home.Live().Expect(firstLane)
@@ -153,10 +154,10 @@ func TestBundlesShareFramesForLongerWhereOrderingIsSlow(t *testing.T) {
 		})
 		first, _ := eventOf(r.bundle(0, 100))
 		second, _ := eventOf(r.bundle(1, 100))
-		if r.RunFor(gap - ms); home.peek(t, first) == nil || home.peek(t, second) != nil {
-			t.Errorf("with a delay of %v, the first bundle must go at once, and the second wait", delay)
+		if r.RunFor(gap - ms); (home.peek(t, first) != nil) != (delay == 0) || home.peek(t, second) != nil {
+			t.Errorf("with a delay of %v, both bundles must wait, or the second if there is none", delay)
 		}
-		if r.RunFor(2 * ms); home.peek(t, second) == nil {
+		if r.RunFor(2 * ms); home.peek(t, first) == nil || home.peek(t, second) == nil {
 			t.Errorf("with a delay of %v, a bundle waited over %v", delay, gap)
 		}
 	}

@@ -122,6 +122,8 @@ func TestASourceThatIsAheadKeepsItsPlaceWhileOthersOweVerifiedEvents(t *testing.
 		}
 	}
 	delay(100*ms, 0, 2, 3, 4)
+	c.try(c.sources[0], heldUp)
+	c.try(c.sources[4], heldUp)
 	if r.flow(200*ms, 0); len(c.active) != 5 {
 		t.Fatalf("the sources are %v", c.sourceIDs())
 	}

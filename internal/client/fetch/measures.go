@@ -19,7 +19,9 @@ const (
 	firstSources reason = "" // which is no change
 	tooFew       reason = "it had too few"
 	heldUp       reason = "an event or voucher was held up"
+	isOnTime     reason = "it has a block that the sources are late with"
 	oneLags      reason = "a source is behind or often late"
+	warned       reason = "the group warned that a lane would stall"
 	cameBack     reason = "a broker that it had left is due another try"
 
 	disconnected reason = "the connection ended"
@@ -29,6 +31,8 @@ const (
 	unconfirmed  reason = "no other broker confirmed its events"
 	keptLoan     reason = "the broker did not send the large event that it announced"
 	lostTrial    reason = "it was slower than the others"
+	lags         reason = "it was late, and the others were not"
+	linkFills    reason = "the consumer's link was filling"
 	notNeeded    reason = "the trial showed no source to be slower"
 )
 
@@ -52,14 +56,6 @@ func (f *Fetcher) Handling(number uint32, end uint64) {
 			c.inHand = 0
 		}
 	}
-}
-
-// Verified returns the end of the lane's events that are ready or were taken, or 0 if it is not open.
-func (f *Fetcher) Verified(number uint32) uint64 {
-	if c := f.cursor(number); c != nil {
-		return c.end()
-	}
-	return 0
 }
 
 // starved reports whether a source waits for this consumer to give it credit.

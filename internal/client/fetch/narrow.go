@@ -22,6 +22,14 @@ func (s *source) strain() transport.Strain {
 
 func (s *source) strainedUntil() time.Time { return s.strain().Until }
 
+func (s *source) noteTransit(sent int64) {
+	f := s.fetcher
+	queued := func(s *source) bool { return s.transit.Queued(f.arrived) }
+	if s.transit.Note(sent, f.arrived); queued(s) && quorum.Count(f.active, queued) >= f.witnesses() {
+		f.conditions.NoteQueue(f.arrived)
+	}
+}
+
 // noteFullLink is called before sources are judged.
 func (f *Fetcher) noteFullLink() {
 	spells := make([]transport.Strain, 0, 16)

@@ -10,6 +10,7 @@ import (
 
 // noteSending follows each frame of events.
 func (s *source) noteSending(now time.Time) {
+	s.sentAt = now
 	if f := s.fetcher; f.conditions.InAftermath(now) {
 		s.busyUntil = now.Add(sources.BusyLasts)
 		left := each(f.sources, func(s *source) time.Duration { return s.busyUntil.Sub(now) })

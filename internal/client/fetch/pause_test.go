@@ -65,6 +65,7 @@ func TestAConsumerThatIsFarTooBusyAddsNoSpareForACopyThatIsASecondLate(t *testin
 func TestOnlyAMajorityOfDelayedBrokersMakesAConsumerWaitLonger(t *testing.T) {
 	for delayed, wantSpare := range map[int]bool{3: true, 4: false} {
 		r := newRig(t, setup{})
+		r.beOfTheSixthRelease() // so that a spare is a guess
 		for _, b := range r.brokers[:delayed] {
 			b.delayed = true
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/voter/queries"
 	"github.com/tallyway/tallylog/internal/broker/voter/requests"
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/client/fetch/sources"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
@@ -87,7 +88,8 @@ type broker struct {
 	feed        *feed.Feed
 	queries     *queries.Server
 	latest      feed.Block
-	lateUntil   time.Time // it executes no block before then
+	lateUntil   time.Time            // it executes no block before then
+	lag         func() time.Duration // if set, how long after the others it now executes a block
 	unpublished []feed.Block
 	cutOff      bool                               // from the other brokers, so that it executes nothing
 	gap         bool                               // its disk has nothing
@@ -184,7 +186,11 @@ func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
 			b.queries.Outlined(&own)
 			block := feed.BlockOf(&state.Executed{Outcome: &own, Signed: r.keys.Notary(wire.Seat(id)).In(own.Cluster.Era()).Sign(identity.DomainRoot, o.Root)})
 			block.Lanes, block.Workers = trimmed{block.Lanes, b.start}, r.workers
-			b.latest, b.unpublished = block, append(b.unpublished, block)
+			if b.latest = block; b.lag != nil {
+				b.publishLate(block)
+				continue
+			}
+			b.unpublished = append(b.unpublished, block)
 		}
 		if !r.world.Now().Before(b.lateUntil) {
 			for _, block := range b.unpublished {
@@ -193,6 +199,15 @@ func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
 			b.unpublished = nil
 		}
 	}
+}
+
+func (b *broker) publishLate(block feed.Block) {
+	b.unpublished = append(b.unpublished, block)
+	b.lateUntil = sources.Later(b.lateUntil, b.rig.world.Now().Add(b.lag()))
+	b.rig.world.After(b.lateUntil.Sub(b.rig.world.Now()), func() {
+		b.feed.Publish(b.unpublished[0])
+		b.unpublished = b.unpublished[1:]
+	})
 }
 
 // loads counts each broker's consumers.
@@ -305,7 +320,8 @@ func (r *rig) idle(d time.Duration) {
 // consumer checks all that it is given against the truth. As a worker, it also commits.
 type consumer struct {
 	*Fetcher
-	paced     bool // one commit does not lead straight to the next
+	paced     bool          // one commit does not lead straight to the next
+	period    time.Duration // if set, the least between commits
 	rig       *rig
 	next      map[uint32]uint64
 	committed map[uint32]uint64
@@ -399,9 +415,10 @@ func (c *consumer) commit(n uint32) {
 		c.vouchDelay = max(c.vouchDelay, c.rig.world.Now().Sub(began))
 		// A commit takes a while to be ordered, so a new source has something to fetch again.
 		c.loop.After(4*blockTime, func() {
-			c.vouching[n], c.committed[n] = false, span.To
-			c.Committed(n, span.To)
-			if !c.paced {
+			c.vouching[n], c.committed[n] = c.period > 0, span.To
+			if c.Committed(n, span.To); c.period > 0 {
+				c.loop.After(c.period-c.loop.Now().Sub(began), func() { c.vouching[n] = false })
+			} else if !c.paced {
 				c.commit(n)
 			}
 		})

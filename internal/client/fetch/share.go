@@ -30,30 +30,46 @@ type width struct {
 
 func (f *Fetcher) base() uint64 {
 	most := maxBase
-	if f.conditions.Narrow(f.loop.Now()) {
+	if f.conditions.Narrow(f.arrived) { // the clock would be read several times for each part
 		most = narrowBase
 	}
 	lanes := max(len(f.cursors), 1)
 	if all := f.cfg.AllLanes; all != nil {
 		lanes = max(lanes, min(int(all()), identity.MaxLanes))
 	}
-	return uint64(min(evenPart/lanes, most))
+	if all := f.cfg.Commons; all != nil {
+		lanes = max(lanes, int(all.lanes.Load()))
+	}
+	return uint64(min(max(evenPart/lanes, 1), most))
 }
 
-func (f *Fetcher) pool() uint64 { return budget - f.base()*uint64(len(f.cursors)) }
+func (f *Fetcher) pool() uint64 {
+	pool := budget - f.base()*uint64(len(f.cursors))
+	if all := f.cfg.Commons; all != nil {
+		return min(pool, uint64(max(commonPool-all.reserved.Load()+f.stake.reserved, 0)))
+	}
+	return pool
+}
 
 func (c *cursor) share() uint64 { return c.fetcher.base() + c.extra }
 
 // fairExtra is the most that a lane may have beside the other busy ones.
-func (f *Fetcher) fairExtra() uint64 { return min(f.pool()/uint64(max(f.busyLanes, 1)), maxExtra) }
+func (f *Fetcher) fairExtra() uint64 {
+	fair := min(f.pool()/uint64(max(f.busyLanes, 1)), maxExtra)
+	if all := f.cfg.Commons; all != nil {
+		return min(fair, uint64(commonPool/max(all.busyLanes.Load(), 1)))
+	}
+	return fair
+}
 
 // noteTaken widens a lane whose consumer has lately taken twice its share.
 func (c *cursor) noteTaken(cost uint64) {
 	f := c.fetcher
-	if c.inHand, c.taken = cost, c.taken+cost; c.taken < 2*c.share() {
+	base := f.base()
+	if c.inHand, c.taken = cost, c.taken+cost; c.taken < 2*(base+c.extra) {
 		return
 	}
-	wanted := min(2*c.taken-f.base(), f.fairExtra())
+	wanted := min(2*c.taken-base, f.fairExtra())
 	if wanted > c.room() && !f.reclaimed {
 		f.reclaim()
 	}
@@ -67,12 +83,14 @@ func (c *cursor) noteTaken(cost uint64) {
 // room is the most of the pool that the lane could have.
 func (c *cursor) room() uint64 {
 	f := c.fetcher
-	return c.reserved + f.pool() - min(f.reserved, f.pool())
+	pool := f.pool()
+	return c.reserved + pool - min(f.reserved, pool)
 }
 
 func (c *cursor) reserve(bytes uint64) {
 	c.fetcher.reserved += bytes - c.reserved
 	c.reserved = bytes
+	c.fetcher.cfg.Commons.follow(c.fetcher)
 }
 
 // surveyShares narrows the lanes that are less busy than they were, or have more than is fair.
@@ -83,12 +101,15 @@ func (f *Fetcher) surveyShares() {
 		c.extra, c.taken = min(c.extra, c.taken-min(c.taken, base), f.fairExtra()), c.taken/2
 		c.release()
 	}
+	f.largest -= f.largest / 8
+	f.cfg.Commons.follow(f)
 }
 
 // release gives back what the lane no longer needs of the pool.
 func (c *cursor) release() {
 	if c.reserved > c.extra {
-		c.reserve(min(c.reserved, max(c.promised(), c.inHand, c.share())-c.fetcher.base()))
+		base := c.fetcher.base() // once, since other fetchers change it
+		c.reserve(min(c.reserved, max(c.promised(), c.inHand, base+c.extra)-base))
 	}
 }
 

@@ -38,8 +38,9 @@ type track struct {
 
 	progress progress
 	// Unless it is level, it has owed the events below owedTo since owedSince.
-	owedTo    uint64
-	owedSince time.Time
+	owedTo      uint64
+	owedSince   time.Time
+	behindSince time.Time // when it was last level
 	// offeredAt is when the copy's first unverified head came, as of the start of the latest
 	// advance. It is zero if there was none.
 	offeredAt time.Time
@@ -48,7 +49,7 @@ type track struct {
 // fallBehind puts the track in a state other than level.
 func (t *track) fallBehind(p progress, since time.Time) {
 	if t.progress == level {
-		t.owedTo, t.owedSince = t.cursor.end(), since
+		t.owedTo, t.owedSince, t.behindSince = t.cursor.end(), since, since
 	}
 	t.progress = p
 }

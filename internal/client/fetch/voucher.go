@@ -104,7 +104,7 @@ func (f *Fetcher) pursue(r *voucherRequest) {
 			s.ask(r)
 		}
 	}
-	if able >= f.witnesses() && !r.overdue {
+	if able >= f.witnesses() && !r.overdue && !f.choice.insists(f.loop.Now()) {
 		return
 	}
 	for _, s := range f.active {

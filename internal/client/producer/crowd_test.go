@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -62,9 +62,8 @@ func TestACrowdSendsLargerBatchesToRelaysThatCannotTakeSoMany(t *testing.T) {
 	}
 }
 
-// Their handshakes are 15 s of each broker's work. But those that are late are made again, and the first try still takes its turn.
+// Their handshakes are 15 s of each broker's work.
 func TestACrowdThatOpensAtOnceOnSlowBrokersIsAdmittedInTheEnd(t *testing.T) {
-	known.Bug(t)
 	const producers = 300
 	c := start(t)
 	for _, n := range c.Nodes {
@@ -82,4 +81,25 @@ func TestACrowdThatOpensAtOnceOnSlowBrokersIsAdmittedInTheEnd(t *testing.T) {
 	if c.RunFor(time.Minute); opened < producers {
 		t.Errorf("%d of %d producers opened", opened, producers)
 	}
+}
+
+// Their handshakes are 40 s of each broker's work.
+func TestAProducersTimeBeginsOnceItsTurnHasCome(t *testing.T) {
+	const producers = 100
+	c := start(t)
+	for _, n := range c.Nodes {
+		n.Machine.Cores = &simhost.Cores{Count: 1, Costs: simhost.Costs{Handshake: 400 * time.Millisecond}}
+	}
+	opened := 0
+	for i := range producers {
+		core, _ := c.Client(wire.MemberID(i%len(c.Nodes)), identity.Producer)
+		client.WhenAdmitted(core, func() {
+			producer.Open(producer.Config{Client: core}, 30*time.Second, func(_ *producer.Producer, err error) {
+				if opened++; err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+	c.Await("all have opened", 2*time.Minute, func() bool { return opened == producers })
 }

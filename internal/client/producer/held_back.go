@@ -14,7 +14,7 @@ import (
 // maxHeldBackPause bounds how late a producer learns that the disks have room again.
 const maxHeldBackPause = 4 * time.Second
 
-const topicHeldBack reason = "the topic takes no events while the disks are short"
+const topicHeldBack reason = "the topic takes no events for now"
 
 // canAwaitRoom reports whether the cluster can say when the oldest batch will be taken. Results may go in sooner than it says.
 func (r *route) canAwaitRoom() bool {
@@ -56,7 +56,7 @@ func (r *route) askForRoom(op *wire.RenewProducer, relay *wire.StreamInfo, pause
 	r.p.cfg.Client.Submit(&wire.Request{Op: &wire.Request_RenewProducer{RenewProducer: op}}, upkeepEvery, func(_ *wire.Result, err error) {
 		switch pause := loop.Backoff(paused, heldBackPause, maxHeldBackPause); {
 		case attempt != r.attempt:
-		case errors.Is(err, client.ErrLimit):
+		case errors.Is(err, client.ErrLimit), errors.Is(err, client.ErrAwaitsReopening):
 			if paused == 0 {
 				r.noteLeavingOf(relay, topicHeldBack, "error", err)
 			}

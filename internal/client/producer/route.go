@@ -39,6 +39,9 @@ type route struct {
 	// asked is the pace that the relay last asked for.
 	asked time.Duration
 	beat  beat
+	cap   rateCap
+	// hashes says that the relay wants each batch's.
+	hashes bool
 	// attempt counts connections, so that an old one's callbacks do nothing.
 	attempt  int
 	redial   time.Duration
@@ -134,7 +137,7 @@ func (r *route) dial(to *wire.StreamInfo) {
 func (r *route) use(l *line) {
 	r.hangUp()
 	r.line, r.current, r.slowness, r.slowUntil = l, l.to, 0, time.Time{}
-	r.sent, r.bytes, r.grant, r.beat = 0, 0, fullBytes, beat{rested: true}
+	r.sent, r.bytes, r.grant, r.beat, r.hashes = 0, 0, fullBytes, beat{rested: true}, false
 	r.watch.restart()
 }
 
@@ -171,9 +174,11 @@ func (r *route) obey(m *wire.ToProducer, arrived time.Time) {
 	}
 	r.beat.follow(m, arrived, r.p.pace)
 	r.noteStage(m)
+	r.hashes = m.WantsHashes
 	r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
 	r.grant = int(min(max(cmp.Or(m.Grant, maxBuffered), 1), maxBuffered))
 	if !r.guest() {
+		r.cap.bytes = max(m.Cap, 0)
 		r.watch.allow(max(r.p.pace, min(time.Duration(m.Wait), maxPatience)), m.Result == nil)
 	}
 }
@@ -238,9 +243,12 @@ func (r *route) leave() {
 // send gives the relay the batches in flight that it lacks, as far as its grant allows.
 func (r *route) send() {
 	for ; r.conn != nil && r.sent < len(r.p.inFlight) && r.bytes < r.grant && !r.p.awaitsRenewal(); r.sent++ {
-		b := r.p.inFlight[r.sent].sealed.Bytes
-		r.conn.Send(r.beat.head(), b)
-		r.bytes, r.total = r.bytes+len(b), r.total+uint64(len(b))
+		b, head := r.p.inFlight[r.sent].sealed, r.beat.head()
+		if r.hashes {
+			head = slices.Concat(head, b.Hash[:])
+		}
+		r.conn.Send(head, b.Bytes)
+		r.bytes, r.total = r.bytes+len(b.Bytes), r.total+uint64(len(b.Bytes))
 	}
 	r.watch.arm()
 }

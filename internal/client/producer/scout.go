@@ -13,8 +13,9 @@ import (
 
 const (
 	reviewEvery, askEvery = time.Second, 5 * time.Second
-	// A producer whose results take over slowAfter asks whether the brokers explain that. If not, it leaves
-	// at one of its next shedOneIn chances, by lot, so that a relay sheds some producers and not all.
+	// A producer whose results take over slowAfter asks whether the brokers explain that. If not, it leaves at one of
+	// its next shedOneIn chances, by lot, so that a relay sheds some producers and not all. It never does at the first,
+	// since slow brokers too answer at once when they happen to hold none of the relay's bundles.
 	slowAfter = credit.MaxQueueing
 	shedOneIn = 3
 	restless  = 2 * minBlame
@@ -140,7 +141,7 @@ func (r *route) review() {
 	if r.current == nil || r.watch.judging() {
 		return
 	}
-	if r.home() && r.watch.lag.Mean < slowAfter+r.turn {
+	if r.home() && (r.watch.lag.Mean < slowAfter+r.turn || r.cap.bytes > 0) {
 		r.stayed = 0
 		r.reviewed = time.Time{} // what the brokers last said will not explain the next slow spell
 		return
@@ -161,15 +162,20 @@ func (r *route) reconsider(news client.RelayNews) {
 		r.look(betterRelay)
 	case r.slowAtHome():
 		r.shed()
+	default:
+		r.stayed = 0
 	}
 }
 
-func (r *route) slowAtHome() bool { return r.home() && len(r.p.inFlight) > 0 && r.watch.slow() }
+// slowAtHome is false under a cap, which explains any wait.
+func (r *route) slowAtHome() bool {
+	return r.home() && r.cap.bytes == 0 && len(r.p.inFlight) > 0 && r.watch.slow()
+}
 
 // shed leaves a relay of the producer's own member that is slow only from here, as over a bad link.
 // The producer's own load, link or machine may be the cause, so it tries only its member's next.
 func (r *route) shed() {
-	if r.p.loop.Rand().IntN(shedOneIn-r.stayed) > 0 {
+	if r.stayed == 0 || r.p.loop.Rand().IntN(shedOneIn-r.stayed) > 0 {
 		r.stayed++
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
@@ -32,6 +33,8 @@ type emitting struct {
 	vouching []*commit // the tries that wait for them. The first to get them goes
 
 	callEnds map[uint32]uint64 // for the next epochs of lanes that it gave up
+
+	concludedAt identity.Stage // of its configuration at the last result, since a lane that is refused sits out
 }
 
 // emitSoon is for news that may make a commit due. One that is on its way is followed by the next anyway.

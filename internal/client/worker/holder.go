@@ -38,6 +38,8 @@ type Config struct {
 	// Basis is what those ids rest on.
 	Basis    client.Basis
 	Observer Observer
+	// Commons may be nil.
+	Commons *fetch.Commons
 }
 
 // Observer is told what happens to a worker. Any field may be nil.
@@ -51,6 +53,8 @@ type Observer struct {
 	// Committed reports that the ledger credits [from, to) to this worker. It may follow
 	// Lost, and is missing for a commit whose outcome stayed unknown, unless a leave that succeeded handed its lane over.
 	Committed func(l *Lane, from, to uint64)
+	// ShutOut says why the worker has begun to wait for the cluster to be reopened.
+	ShutOut func(error)
 	// Stopped runs once and last, with nil only if every lane that was held at Leave was handed over.
 	Stopped func(error)
 }
@@ -79,6 +83,7 @@ type Holder struct {
 
 	session          *session // nil between sessions
 	everJoined       bool
+	shutOut          bool   // it waits for the cluster to be reopened
 	groupID          uint64 // of the group that it first joined
 	leaving, stopped bool
 	left             bool   // the session has ended by its leave, so no result can change the outcome
@@ -98,7 +103,7 @@ func Hold(config Config, user User) *Holder {
 			h.Stop(fmt.Errorf("%w: %w", client.ErrRefused, err))
 		}
 	})
-	h.join()
+	h.links.whenAdmitted(h.join)
 	h.outlet.openIfExpected()
 	return h
 }
@@ -198,13 +203,19 @@ func (h *Holder) join() {
 			topics := lane.TopicsOf(result.Config)
 			h.everJoined, h.Topic, h.MoreTopics, h.groupID = true, topics[0], topics[1:], result.GroupId
 			h.HandoffDeadline = time.Duration(result.Config.HandoffDeadline)
-			h.session = newSession(h, result)
+			h.session, h.shutOut = newSession(h, result), false
 		case h.final(err):
 			// Even if the join was executed, its session has ended with the certificate.
 			if unwelcome := h.Client.Unwelcome(); unwelcome != nil && errors.Is(err, client.ErrUnknown) && errors.Is(err, client.ErrDenied) {
 				err = fmt.Errorf("%w: %w", client.ErrRefused, unwelcome)
 			}
 			h.finish(fmt.Errorf("joining group %q: %w", h.Group, err))
+		case errors.Is(err, client.ErrAwaitsReopening):
+			if !h.shutOut && h.Observer.ShutOut != nil {
+				h.Observer.ShutOut(err)
+			}
+			h.shutOut = true
+			h.joinLater()
 		default:
 			h.joinLater()
 		}

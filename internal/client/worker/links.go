@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -16,6 +17,9 @@ import (
 // shutOutSeconds is how long n-f brokers must turn a worker away before it gives up. That
 // leaves time to load a renewed certificate, or to learn of brokers' new keys.
 const shutOutSeconds = 10
+
+// lookInLineEvery is how soon a worker that waits to join sees that dials have failed. Thousands may be looking.
+const lookInLineEvery = 500 * time.Millisecond
 
 // links are the presence connections to all brokers. They outlast sessions, so that
 // a new one has no dialling to wait for.
@@ -30,6 +34,8 @@ type links struct {
 	// rest is how long it stays away then, and stopWaiting is set while it does.
 	rest        time.Duration
 	stopWaiting func()
+	// admitted, if set, is waiting for the links' turn at the brokers.
+	admitted func()
 }
 
 // newLinks calls shutOut if the brokers will not take the certificate, since no news
@@ -70,7 +76,26 @@ func (ls *links) denial() error {
 	return reasons[0]
 }
 
+// whenAdmitted keeps a worker from joining while its heartbeats would wait in a crowd, or it would lose its session and
+// hold lanes up. A link that has failed for any other reason does not delay the join, which may find out why.
+func (ls *links) whenAdmitted(join func()) {
+	look := loop.Every(ls.client.Loop, lookInLineEvery, func() { ls.admitted() })
+	ls.stopWaiting = func() {
+		ls.stopWaiting, ls.admitted = nil, nil
+		look.Stop()
+	}
+	ls.admitted = func() {
+		if quorum.Count(ls.links, (*transport.Link).InLine) <= ls.client.Trust.Cluster().Faulty() {
+			ls.stopWaiting()
+			join()
+		}
+	}
+}
+
 func (ls *links) open(broker int, conn transport.Conn) transport.Handler {
+	if ls.admitted != nil {
+		ls.admitted()
+	}
 	if ls.pulse != nil {
 		transport.Send(conn, ls.pulse.heartbeat())
 	}

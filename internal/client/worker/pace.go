@@ -26,7 +26,7 @@ func (r *Runner) measure(now time.Time, held []*Lane) []*laneGauge {
 	}
 	if g.intake.starved && slices.ContainsFunc(held, (*Lane).Wanted) {
 		g.intake.suspend(now) // their events still come, and are not counted
-	} else {
+	} else if s.fetcher != nil {
 		g.intake.measure(now, g.period, s.fetcher, s.pulse.leased())
 	}
 	g.measure(now, lanes, len(r.calls.line) > 0)
@@ -45,6 +45,12 @@ func (h *Holder) keepPace(g *gauge, measure func(time.Time, []*Lane) []*laneGaug
 		return
 	}
 	held := s.held()
+	for _, l := range held {
+		l.noteWait()
+	}
+	if s.warned {
+		s.heedWarning(held, g.period)
+	}
 	lanes := measure(h.Client.Loop.Now(), held)
 	if cluster.Rules() < identity.FifthRules {
 		return

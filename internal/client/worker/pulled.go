@@ -42,7 +42,7 @@ func (g *gauge) measurePulled(now time.Time, held []*Lane) []*laneGauge {
 			}
 		}
 		// Dropping the oldest mark leaves its events late.
-		if end := l.session.fetcher.Verified(l.strand); end > l.done {
+		if end := l.session.fetcher.Standing(l.strand).Verified; end > l.done {
 			p.marks, waiting = append(p.marks[max(0, len(p.marks)-latePeriods-1):], verified{end, now}), true
 		}
 	}

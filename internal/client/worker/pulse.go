@@ -40,7 +40,7 @@ type pulse struct {
 	assigned func(*wire.Assignment)
 	resumed  func()
 	// served says whether events and commits can pass.
-	served func() bool
+	served func() wire.Heartbeat_Reach
 
 	retry     bool // the session before ended by silence
 	ableBeats int  // those at which it was not stranded
@@ -63,7 +63,7 @@ type brokerWord struct {
 	echoed             time.Time     // when the last heartbeat was sent that it only echoed
 }
 
-func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigned func(*wire.Assignment), resumed func(), served func() bool) *pulse {
+func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigned func(*wire.Assignment), resumed func(), served func() wire.Heartbeat_Reach) *pulse {
 	p := &pulse{
 		links: ls, worker: worker, began: ls.client.Loop.Now(), tenth: timeout / 10,
 		assigned: assigned, resumed: resumed, served: served, retry: ls.silenced, brokers: make([]brokerWord, len(ls.links)),

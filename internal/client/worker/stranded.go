@@ -26,14 +26,20 @@ func (p *pulse) reach() wire.Heartbeat_Reach {
 	replying := quorum.Count(p.brokers, func(word brokerWord) bool {
 		return word.promised.sent.After(since) || p.now().Sub(word.promised.sent) < word.promised.lasts || word.echoed.After(since) && word.version <= p.version
 	})
-	if replying < p.links.client.Trust.Cluster().Quorum() || !p.served() {
+	if replying < p.links.client.Trust.Cluster().Quorum() {
 		return wire.Heartbeat_STRANDED
 	}
-	return wire.Heartbeat_ENOUGH
+	return p.served()
 }
 
-func (s *session) served() bool {
-	return s.holder.Client.InReach() && !s.unanswered() && !s.fetcher.Stranded()
+func (s *session) reach() wire.Heartbeat_Reach {
+	switch {
+	case !s.holder.Client.InReach() || s.unanswered() || s.fetcher != nil && s.fetcher.Stranded():
+		return wire.Heartbeat_STRANDED
+	case s.fetcher == nil:
+		return wire.Heartbeat_UNSAID
+	}
+	return wire.Heartbeat_ENOUGH
 }
 
 // unanswered reports whether commits get no result, as on connections that are open and carry no requests.

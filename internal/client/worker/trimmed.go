@@ -19,7 +19,7 @@ func (s *session) retryTrimmed(l *Lane, missing uint64, trimmed error) {
 	h.Client.Loop.After(h.jitter(trimmedPause), func() {
 		expires := identity.OwnerOf(h.Group) != "" && h.Client.Trust.Cluster().Topic(l.Topic).GetArchiveAge() > 0
 		switch {
-		case l.lost || l.released || s.fetcher.Verified(l.strand) != missing:
+		case l.lost || l.released || s.fetcher.Standing(l.strand).Verified != missing:
 		case l.committed < missing || s.askingIfOvertaken:
 			s.retryTrimmed(l, missing, trimmed)
 		case expires:

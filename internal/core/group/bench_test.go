@@ -51,3 +51,15 @@ func BenchmarkSnapshot(b *testing.B) {
 		f.groups.Snapshot()
 	}
 }
+
+// BenchmarkHandoff times the block in which an owner lets a lane go, as nearly every block has while thousands join.
+func BenchmarkHandoff(b *testing.B) {
+	f, _ := wideGroup(b)
+	g := f.groups.groups[0]
+	for number := 0; b.Loop(); number = (number + 1) % len(g.Lanes) {
+		g.release(f.env, g.session(g.Lanes[number].Owner), number)
+		if len(f.groups.EndBlock(f.env).Records) != 1 {
+			b.Fatal("the lane did not move alone")
+		}
+	}
+}

@@ -26,9 +26,9 @@ func (g *group) spread(env Env) int {
 		if !w.Leaving {
 			members[w.Peer.Member] = true
 		}
-	}
-	if env.thirdRules() && len(members) > g.mayStall(env)+1 {
-		return fewestOfMany << g.Easing
+		if env.thirdRules() && len(members) > g.mayStall(env)+1 {
+			return fewestOfMany << g.Easing
+		}
 	}
 	return fewestWorkers << g.Easing
 }

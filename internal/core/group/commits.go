@@ -2,17 +2,25 @@ package group
 
 import (
 	"math"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Commits is where a group would go on in each lane of one of its topics.
 type Commits struct {
+	Group string
 	Topic wire.TopicID
 	// From has math.MaxUint64 for a lane that the group has finished. It leaves out events that only archives have.
 	From []uint64
 	// Idle is set while it has no worker, and so will be late with whatever comes.
 	Idle bool
+	// Interval is the time between one worker's commits.
+	Interval time.Duration
+	// Short has the brokers that keep workers of several members waiting. If there are any, Served has each
+	// lane's member, or nothing if the lane has no owner or its next event is in no broker's history.
+	Short  []wire.Seat
+	Served map[uint32]wire.MemberID
 }
 
 // Commits returns those of every group that retention waits for.
@@ -22,15 +30,30 @@ func (gs *Groups) Commits(env Env) (all []Commits) {
 			if g.own() || env.Cluster.Topic(topic).GetDeleted() {
 				continue
 			}
-			from := make([]uint64, len(g.Lanes))
+			c := Commits{Group: g.Name, Topic: topic, From: make([]uint64, len(g.Lanes)), Idle: len(g.Workers) == 0, Short: shortBrokers(g, env)}
+			c.Interval = time.Duration(g.commitInterval(env))
+			if c.Short != nil {
+				c.Served = make(map[uint32]wire.MemberID, len(g.Lanes))
+			}
 			for number := range g.Lanes {
 				s := strandAt(g, place, number)
-				if from[number] = max(s.Committed, env.Lanes.Start(s.id)); s.finished() {
-					from[number] = math.MaxUint64
+				if c.From[number] = max(s.Committed, env.Lanes.Start(s.id)); s.finished() {
+					c.From[number] = math.MaxUint64
+				} else if c.Short != nil && s.whole.Owner != 0 && c.From[number] == s.Committed {
+					c.Served[s.id.Number] = wire.MemberID(s.whole.Member)
 				}
 			}
-			all = append(all, Commits{topic, from, len(g.Workers) == 0})
+			all = append(all, c)
 		}
 	}
 	return all
+}
+
+func shortBrokers(g *group, env Env) (seats []wire.Seat) {
+	for seat, until := range g.ShortUntil {
+		if until > env.Steady {
+			seats = append(seats, wire.Seat(seat))
+		}
+	}
+	return seats
 }

@@ -28,6 +28,8 @@ type crowd struct {
 	*fixture
 	actors []*actor
 	rates  []uint64 // events a block, for each lane
+
+	brokersTrail time.Duration // in execution, when they state debts
 }
 
 const usualRate = 80

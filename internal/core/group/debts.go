@@ -1,7 +1,7 @@
 package group
 
 import (
-	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/core/group/stall"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -15,18 +15,32 @@ import (
 // MaxDebts bounds the lanes of one statement.
 const MaxDebts = 2 * identity.MaxLanes
 
+// DebtsMayTrail is how old the block may be that dates a statement of debts alone. An overloaded broker executes late, while
+// what it says of its feeds is fresh. So debts count from when they are executed.
+const DebtsMayTrail = 8 * time.Second
+
+// lastWordLasts is how much longer a broker's debts count if it has stated nothing since. One that is short of room
+// also falls behind or goes quiet for seconds, which is no sign that it has paid.
+const lastWordLasts = 2 * SilenceLifetime
+
 // maxDebtFields allows for a worker with each lane.
 const maxDebtFields = 8 * MaxDebts
 
-// noteDebts takes one broker's statement, which counts until a steady time. It passes over what is malformed or outdated.
-func (gs *Groups) noteDebts(env Env, seat wire.Seat, until int64, encoded []byte) {
+// ofDebts reports whether a statement is of debts alone. One that has nothing at all says that there are none.
+func ofDebts(env Env, statement *wire.Silence) bool {
+	return env.seventhRules() && len(statement.GetWorkers())+len(statement.GetUnheard()) == 0
+}
+
+// noteDebts takes one broker's statement. It passes over what is malformed or outdated.
+func (gs *Groups) noteDebts(env Env, seat wire.Seat, encoded []byte) {
 	var debts wire.Debts
-	if len(encoded) == 0 || !env.seventhRules() || wire.DecodeAtMost(maxDebtFields, encoded, &debts) != nil {
+	if wire.DecodeAtMost(maxDebtFields, encoded, &debts) != nil {
 		return
 	}
+	until := env.Steady + int64(SilenceLifetime)
 	state := func(untils *[]int64) {
 		*untils = lengthened(*untils, int(seat)+1)
-		(*untils)[seat] = max((*untils)[seat], until)
+		(*untils)[seat] = until
 	}
 	owed, room := map[*group]map[uint32]bool{}, MaxDebts
 	for _, debt := range debts.Workers {
@@ -45,16 +59,45 @@ func (gs *Groups) noteDebts(env Env, seat wire.Seat, until int64, encoded []byte
 			}
 			owed[g][s.Peer.Member] = true
 			// An owner that has yet to commit what it was sent a while ago is not waiting for this source.
-			if l.Committed <= debt.Offsets[i] && debt.Offsets[i]-l.Committed <= recent[i] {
+			counts := l.Committed <= debt.Offsets[i] && debt.Offsets[i]-l.Committed <= recent[i]
+			if counts {
 				state(&l.whole.OwedUntil)
 			}
+			g.spells.noteDebt(l.id.Number, StatedDebt{seat, debt.Offsets[i], counts})
 		}
 	}
 	for _, g := range gs.groups {
-		if members := len(owed[g]); members > 0 && members >= min(g.mayStall(env)+1, membersWithLanes(g)) {
-			state(&g.ShortUntil)
+		switch members := len(owed[g]); {
+		case members > 0:
+			if state(&g.LastWords); members >= min(g.mayStall(env)+1, membersWithLanes(g)) {
+				state(&g.ShortUntil)
+			}
+		case int(seat) < len(g.LastWords):
+			g.LastWords[seat] = 0
 		}
 	}
+}
+
+// stands reports whether what a broker stated of a group still counts.
+func stands(g *group, env Env, untils []int64, seat wire.Seat) bool {
+	if int(seat) >= len(untils) {
+		return false
+	}
+	until := untils[seat]
+	if until != 0 && int(seat) < len(g.LastWords) && until == g.LastWords[seat] {
+		until += int64(lastWordLasts)
+	}
+	return until > env.Steady
+}
+
+// standing lists the brokers whose statements still count.
+func standing(g *group, env Env, untils []int64) (seats []wire.Seat) {
+	for seat := range wire.Seat(len(untils)) {
+		if stands(g, env, untils, seat) {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
 }
 
 func membersWithLanes(g *group) int {
@@ -73,12 +116,11 @@ func offerOf(g *group, env Env, l *wire.GroupLaneState) stall.Offer {
 	}
 	owing, short := 0, 0
 	for seat := range env.Cluster.Seats() {
-		stands := func(untils []int64) bool { return int(seat) < len(untils) && untils[seat] > env.Steady }
 		switch {
 		case env.Cluster.Broker(seat) == nil:
-		case stands(l.OwedUntil):
+		case stands(g, env, l.OwedUntil, seat):
 			owing++
-		case stands(g.ShortUntil):
+		case stands(g, env, g.ShortUntil, seat):
 			short++
 		}
 	}
@@ -93,7 +135,7 @@ func offerOf(g *group, env Env, l *wire.GroupLaneState) stall.Offer {
 
 func forgetOldDebts(g *group, env Env) {
 	forget := func(untils *[]int64) {
-		if len(*untils) > 0 && slices.Max(*untils) <= env.Steady {
+		if len(*untils) > 0 && standing(g, env, *untils) == nil {
 			*untils = nil
 		}
 	}
@@ -101,4 +143,5 @@ func forgetOldDebts(g *group, env Env) {
 	for _, l := range g.Lanes {
 		forget(&l.OwedUntil)
 	}
+	forget(&g.LastWords)
 }

@@ -69,6 +69,7 @@ type Lanes interface {
 type Changes struct {
 	Records []*wire.GroupRecord
 	Workers Workers
+	Stalls  []Stall
 }
 
 // Groups is the state of all groups.
@@ -81,6 +82,7 @@ type Groups struct {
 	perMember map[wire.MemberID]int // number of sessions
 	view      Workers
 	records   []*wire.GroupRecord
+	stalls    []Stall
 }
 
 // group is one group's state, with its indexes.
@@ -92,6 +94,8 @@ type group struct {
 	topics lane.Topics
 	// open has the lanes that do not wait, which are all that the assignor shares out. unborn has those that wait for a parent.
 	open, unborn []*wire.GroupLaneState
+
+	spells spells
 
 	unsettled bool                         // workers, owners or standings changed in this block
 	changed   bool                         // the version must rise
@@ -150,7 +154,7 @@ func Restore(snapshot *wire.GroupsSnapshot) (*Groups, error) {
 }
 
 func (gs *Groups) index(state *wire.GroupState) *group {
-	g := &group{GroupState: state, all: gs, topics: lane.TopicsOf(state), moves: map[uint32]*wire.GroupRecord{}, touched: map[wire.WorkerID]bool{}}
+	g := &group{GroupState: state, all: gs, topics: lane.TopicsOf(state), moves: map[uint32]*wire.GroupRecord{}, touched: map[wire.WorkerID]bool{}, spells: spells{}}
 	gs.groups = append(gs.groups, g)
 	g.sortLanes()
 	return g
@@ -179,12 +183,12 @@ func (gs *Groups) Execute(env Env, request *identity.Request) (*wire.GroupResult
 func (gs *Groups) EndBlock(env Env) Changes {
 	gs.configure(env)
 	gs.keepReserve(env)
-	for _, g := range gs.groups {
+	for place, g := range gs.groups {
 		if len(g.config(env).GetBounds()) > 0 {
 			g.reviewBounds(env)
 		}
 		g.openChildren(env)
-		if env.Elapsed-g.ReviewedAt >= reviewPeriod && len(g.Lanes) > 0 {
+		if gs.reviewDue(env, place) && len(g.Lanes) > 0 {
 			if g.unsettled && env.thirdRules() { // or an owner could escape each review by letting go just before it
 				g.settle(env)
 			}
@@ -201,8 +205,8 @@ func (gs *Groups) EndBlock(env Env) Changes {
 		}
 	}
 	gs.publish()
-	changes := Changes{Records: gs.records, Workers: gs.view}
-	gs.records = nil
+	changes := Changes{Records: gs.records, Workers: gs.view, Stalls: gs.stalls}
+	gs.records, gs.stalls = nil, nil
 	return changes
 }
 

@@ -29,7 +29,7 @@ func (c *crowd) owe(brokers []wire.MemberID, past uint64, owed func(number uint3
 
 func (c *crowd) state(brokers []wire.MemberID, debts []byte) {
 	for _, broker := range brokers {
-		if _, refusal := c.execute(c.broker(broker), &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: &wire.Silence{Time: c.env.Steady, Debts: debts}}}); refusal != nil {
+		if _, refusal := c.execute(c.broker(broker), &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: &wire.Silence{Time: c.env.Steady - int64(c.brokersTrail), Debts: debts}}}); refusal != nil {
 			c.tb.Fatal(refusal)
 		}
 	}
@@ -113,8 +113,61 @@ func TestALaneIsTakenSoonAfterItsEventsAreOfferedAgain(t *testing.T) {
 	c := newFleet(t, 64, 1, 1, 1, 1, 1, 1, 1)
 	c.of(6)[0].habit = idle
 	c.firstTaking(time.Minute, func() { c.owe([]wire.MemberID{0, 1, 2}, 0, ofMember(6)) })
+	c.state([]wire.MemberID{0, 1, 2}, nil)
 	if after := c.firstTaking(time.Minute, func() {}); after < 5*time.Second || after > SilenceLifetime+6*time.Second {
 		t.Errorf("a lane was taken after %v", after)
+	}
+}
+
+func TestDebtsOfBrokersThatGoQuietCountOnlyAFewSecondsLonger(t *testing.T) {
+	c := newFleet(t, 64, 1, 1, 1, 1, 1, 1, 1)
+	c.of(6)[0].habit = idle
+	c.firstTaking(time.Minute, func() { c.owe([]wire.MemberID{0, 1, 2}, 0, ofMember(6)) })
+	if after := c.firstTaking(time.Minute, func() {}); after > SilenceLifetime+lastWordLasts+6*time.Second {
+		t.Errorf("a lane was taken after %v", after)
+	}
+}
+
+// Three brokers keep member 6 waiting, and are too busy to say so in good time.
+func TestOverloadedBrokersDebtsCountThoughTheyComeLateOrSeldom(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		trail time.Duration
+		every int // of the times at which a statement is due
+	}{
+		"they execute 5 s late":       {5 * time.Second, 1},
+		"they each speak once in 5 s": {0, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, due := newFleet(t, 64, 1, 1, 1, 1, 1, 1, 1), 0
+			c.of(6)[0].habit, c.brokersTrail = idle, test.trail
+			after := c.firstTaking(time.Minute, func() {
+				for broker := range wire.MemberID(3) {
+					if (due+3*int(broker))%test.every == 0 {
+						c.owe([]wire.MemberID{broker}, 0, ofMember(6))
+					}
+				}
+				due++
+			})
+			if after < time.Minute {
+				t.Errorf("a lane was taken after %v", after)
+			}
+		})
+	}
+}
+
+func TestOnlyDebtsMayBeStatedByAnOldBlock(t *testing.T) {
+	c := newFleet(t, 4, 1, 1)
+	for _, statement := range []*wire.Silence{
+		{Time: c.env.Steady - int64(DebtsMayTrail)},
+		{Time: c.env.Steady + 1},
+		{Time: c.env.Steady - int64(SilenceLifetime), Workers: []uint64{c.actors[0].id}},
+		{Time: c.env.Steady - int64(SilenceLifetime), Unheard: wire.PackIDs(c.actors[0].id)},
+	} {
+		if _, refusal := c.execute(c.broker(0), &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: statement}}); refusal == nil {
+			t.Errorf("%v was taken", statement)
+		}
 	}
 }
 
@@ -262,9 +315,10 @@ func TestDebtsLeaveNothingBehindAndCountForNothingBeforeTheSeventhRules(t *testi
 		if same := proto.Equal(before, c.groups.Snapshot()); same != (rules < identity.SeventhRules) {
 			t.Errorf("under rules %d, the state is the same: %t", rules, same)
 		}
+		c.state([]wire.MemberID{0, 1, 2}, nil)
 		c.run(SilenceLifetime + time.Second)
 		g := c.groups.Snapshot().Groups[0]
-		if len(g.ShortUntil) > 0 || slices.ContainsFunc(g.Lanes, func(l *wire.GroupLaneState) bool { return l.Clock != nil || len(l.OwedUntil) > 0 }) {
+		if len(g.ShortUntil)+len(g.LastWords) > 0 || slices.ContainsFunc(g.Lanes, func(l *wire.GroupLaneState) bool { return l.Clock != nil || len(l.OwedUntil) > 0 }) {
 			t.Errorf("under rules %d, the state is %v", rules, g)
 		}
 	}

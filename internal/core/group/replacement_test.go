@@ -140,3 +140,39 @@ func (c *crowd) bury(dead *actor) {
 	c.expire(dead.client)
 	c.actors = slices.DeleteFunc(c.actors, func(a *actor) bool { return a == dead })
 }
+
+// The lanes of member 0 have begun to slip when its newcomer joins.
+func TestAMemberWhoseLanesSlipGainsMoreOnlyIfOneDeadWorkerHasThem(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		workers, unheard int
+		gains            bool
+	}{
+		"its worker is dead":      {1, 1, true},
+		"its worker is only idle": {1, 0, false},
+		"two pose as dead":        {2, 2, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newFleet(t, 16*test.workers, test.workers, test.workers, test.workers, test.workers)
+			for _, a := range c.of(0) {
+				a.habit = idle
+			}
+			c.run(3500 * time.Millisecond)
+			for _, a := range c.of(0)[:test.unheard] {
+				c.callUnheard(7, a.client)
+			}
+			c.step()
+			join := func() { c.add(0, honest) }
+			if test.gains {
+				c.wantFewestMoves(t, "a join", 0, join)
+				return
+			}
+			join()
+			c.step()
+			if slices.ContainsFunc(c.lanes(), func(l *wire.GroupLaneState) bool { return l.Member != 0 && l.Target != l.Owner }) {
+				t.Error("another member's lane is to move")
+			}
+		})
+	}
+}

@@ -55,7 +55,9 @@ func (g *group) sessions() []*session {
 
 func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.GroupResult, *wire.Refusal) {
 	g, unknown := gs.begun(env, join.GetGroup())
-	switch {
+	switch closure := identity.Closure(env.Cluster); {
+	case closure != nil: // even for a group that is not there, whose vote may be among the lost
+		return nil, closure
 	case g == nil:
 		return nil, unknown
 	case !peer.Roles.Has(identity.Worker):
@@ -84,7 +86,9 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 	})
 	g.Workers, g.participants = append(g.Workers, s.GroupWorkerState), nil
 	g.touch(s.Id)
-	return &wire.GroupResult{Worker: s.Id, Config: g.config(env), GroupId: g.Identity.GetId(), CommitInterval: g.commitInterval(env)}, nil
+	return &wire.GroupResult{
+		Worker: s.Id, Config: g.config(env), GroupId: g.Identity.GetId(), CommitInterval: g.commitInterval(env), Standby: hasEnoughWorkers(g, env),
+	}, nil
 }
 
 // meant reports whether a join is for the group with those topics and that id, and not for another of its name.

@@ -35,7 +35,10 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 	}
 
 	verdicts := make([]verdict, len(g.Standings))
-	for number, found := range review.Judge(lanes) {
+	findings := review.Judge(lanes)
+	g.spells.noteReview(g, env, lanes)
+	reviewWarnings(g, env, findings)
+	for number, found := range findings {
 		l := g.Lanes[number]
 		l.Clock = lanes[number].Clock
 		followTurns(g, l, found.Finding, works[l.Member])
@@ -126,6 +129,7 @@ func losesAgain(g *group, env Env, member uint32) bool {
 // takeStalled starts a handoff whose deadline has all but passed, since the owner has had its time.
 func takeStalled(g *group, env Env, number int, grace int64) {
 	l := g.Lanes[number]
+	g.all.stalls = append(g.all.stalls, g.spells.explain(g, number))
 	g.askToGiveUp(env, l, wire.Cause_CAUSE_STALL)
 	l.MovingSince = min(l.MovingSince, env.Elapsed-max(0, deadline(g.config(env), l.Moving)-grace))
 	l.Target = 0
@@ -157,4 +161,29 @@ func takeForColleague(g *group, env Env, number int, grace int64, c census) {
 	}
 	takeStalled(g, env, number, grace)
 	l.Target = heir.Id
+}
+
+// slippingMembers lists those that let most of their lanes slip, and so gain no more, though they have yet to lose one.
+// Otherwise a hostile member would get the lanes that another loses, each with a fresh clock.
+// One unheard worker of each is left out, since it is likely dead, and its replacement is due a share.
+func slippingMembers(g *group, env Env) (members []int) {
+	held, slipping, half := make([]int, len(g.Standings)), make([]int, len(g.Standings)), g.config(env).StallAge/2
+	dead := make([]uint64, len(g.Standings))
+	for _, w := range slices.Backward(g.Workers) {
+		if w.Unheard {
+			dead[w.Peer.Member] = w.Id
+		}
+	}
+	for _, l := range g.open {
+		if l.Owner != 0 && l.Owner != dead[l.Member] {
+			held[l.Member]++
+			slipping[l.Member] += oneIf(l.Clock.GetRun() >= half)
+		}
+	}
+	for member := range held {
+		if slipping[member] > g.few() && 2*slipping[member] > held[member] {
+			members = append(members, member)
+		}
+	}
+	return members
 }

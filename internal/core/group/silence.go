@@ -18,6 +18,10 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 	if !votes || !peer.Roles.Has(identity.Broker) {
 		return nil, wire.Refuse(wire.Refusal_DENIED, "only a broker may call a worker silent")
 	}
+	if at := statement.GetTime(); ofDebts(env, statement) && at <= env.Steady && at > env.Steady-int64(DebtsMayTrail) {
+		gs.noteDebts(env, seat, statement.GetDebts())
+		return &wire.GroupResult{}, nil
+	}
 	until := statement.GetTime() + int64(SilenceLifetime)
 	if statement.GetTime() > env.Steady || until <= env.Steady {
 		return nil, wire.Refuse(wire.Refusal_INVALID, "the statement of silence is not recent")
@@ -38,7 +42,6 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 			s.group.noteWorkersChanged(env)
 		}
 	}
-	gs.noteDebts(env, seat, until, statement.GetDebts())
 	return &wire.GroupResult{}, nil
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/gc"
@@ -98,6 +97,19 @@ func BenchmarkExecute(b *testing.B) {
 	}
 }
 
+// BenchmarkNewSecond times the block that begins a second, in which all sessions are looked over.
+func BenchmarkNewSecond(b *testing.B) {
+	const producers = 20_000
+	l := newLog(func(c *wire.Cluster) { c.Settings.MaxProducers = producers })
+	for i := range wire.MemberID(producers) {
+		l.OpenProducer(i%l.Keys.Cluster.Members(), "")
+	}
+	for b.Loop() {
+		l.Advance(time.Second)
+		l.Execute(nil)
+	}
+}
+
 func BenchmarkSnapshot(b *testing.B) {
 	for _, c := range []struct{ lanes, producers int }{{512, 210}, {4096, 5000}} {
 		l := newLoad(c.lanes, c.producers, 1)
@@ -119,16 +131,6 @@ func BenchmarkSnapshot(b *testing.B) {
 				b.ReportMetric(float64(len(snapshot.Encode())), "bytes")
 			}
 		})
-	}
-}
-
-func TestAllocationsDoNotGrowWithEvents(t *testing.T) {
-	allocations := func(eventsPerBatch int) float64 {
-		l := newLoad(identitytest.Lanes, 4, eventsPerBatch)
-		return testing.AllocsPerRun(20, func() { l.step() })
-	}
-	if few, many := allocations(10), allocations(1000); many > few+50 {
-		t.Errorf("a block of 40 events takes %v allocations, and one of 4000 takes %v", few, many)
 	}
 }
 

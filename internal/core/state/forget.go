@@ -20,6 +20,7 @@ func (m *Machine) forgetTopics(c *identity.Cluster) (forgot bool) {
 			continue
 		}
 		r.ids, r.topics, m.heldBack, forgot = without(r.ids, i), without(r.topics, i), without(m.heldBack, i), true
+		delete(m.leads.topics, id)
 		r.latest, r.chapters.floor = markWithout(r.latest, i), markWithout(r.chapters.floor, i)
 		for _, all := range [][]*wire.RetentionMark{r.chapters.above, r.firstRulesMarks} {
 			for j := range all {

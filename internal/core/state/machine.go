@@ -22,6 +22,7 @@ type Machine struct {
 	writers   writers
 	groups    *group.Groups
 	retention retention
+	leads     leads
 
 	readers  readersSince
 	retired  retiredCAs
@@ -101,6 +102,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		out.Cluster, out.Recoveries, out.Doubts = d.Cluster.In(block.CarriedBy), nil, nil
 	}
 	m.guardDisks(env, d.Disks.RoomBytes(cluster))
+	m.leads.begin(env, m.control.Steps())
 	resultRoots := m.executeBundles(spread, env, out)
 	env.Reserve = m.reserve(env, d.Disks.ReserveBytes(cluster))
 	out.Answers = m.executeRequests(env, d)
@@ -109,7 +111,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	forgot := d.Cluster != cluster && m.forgetTopics(d.Cluster)
 	m.lanes = m.lanes.withTopics(d.Cluster, d.Height)
 	changes := m.groups.EndBlock(env)
-	out.Workers, out.Records = changes.Workers, changes.Records
+	out.Workers, out.Records, out.Stalls = changes.Workers, changes.Records, changes.Stalls
 	m.retention.count(d.Block, out)
 	if cluster.Rules() == identity.FirstRules {
 		m.retainByFirstRules(env, d.Block, out)

@@ -15,7 +15,7 @@ func recoverLosingVotes(t *testing.T, l *statetest.Log, serial uint64) {
 	t.Helper()
 	height := l.State.Height()
 	opening := identitytest.Opening(l.State.Cluster(), serial, height, height)
-	opening.Time, opening.PausesRetention = l.Now, true
+	opening.Time, opening.Closes = l.Now, true
 	block, err := l.State.OpenNext(control.OpeningBlock(height+1, wire.Encode(opening)))
 	if err != nil {
 		t.Fatal(err)
@@ -24,7 +24,7 @@ func recoverLosingVotes(t *testing.T, l *statetest.Log, serial uint64) {
 	l.Machine.Execute(block, nil)
 }
 
-func TestAfterARecoveryThatMayLoseVotesNothingGoesUntilMembersResumeRetentionInThatEra(t *testing.T) {
+func TestAfterARecoveryThatMayLoseVotesNothingGoesUntilMembersReopenInThatEra(t *testing.T) {
 	for name, limits := range map[string]func(*wire.Cluster){
 		"age": retain(10*time.Second, 100*megabyte, 100_000), "size": retain(time.Hour, megabyte, 100_000),
 	} {
@@ -32,7 +32,7 @@ func TestAfterARecoveryThatMayLoseVotesNothingGoesUntilMembersResumeRetentionInT
 			l := newLog(limits)
 			start := func() uint64 { return idle(l, 20*time.Second).Lanes.Start(laneID(0)) }
 			resume := func(era uint64) {
-				l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Settings.RetentionResumedIn = era })...)
+				l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Settings.ReopenedIn = era })...)
 			}
 			for range 60 {
 				l.Append(large(1))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/group"
-	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -26,8 +25,11 @@ const (
 type producers struct {
 	last     wire.SessionID
 	sessions map[wire.SessionID]*session
+	inOrder  []*session // the same, by rising id
 	names    map[nameKey]name
 	members  wire.PerMember[memberUse]
+	// savedNames is the names' part of a snapshot. It is nil from any change of them until the next is taken.
+	savedNames func() []byte
 }
 
 // session is one opening of a producer. Nothing that it points to is ever overwritten,
@@ -56,6 +58,12 @@ type session struct {
 	unanswered uint64
 	// newest is the hash of its last result, or zero if that is yet to be worked out.
 	newest proof.Hash
+	// saved is its id, holder and name, as a snapshot has them.
+	saved []byte
+}
+
+func (s *session) hold(holder identity.Peer) {
+	s.holder, s.saved = &holder, wire.Encode(&wire.SessionSnapshot{Id: uint64(s.id), Holder: holder.Wire(), Name: s.name})
 }
 
 func (s *session) expected() uint64 { return s.next + s.unanswered }
@@ -85,6 +93,26 @@ func newProducers() producers {
 	return producers{sessions: map[wire.SessionID]*session{}, names: map[nameKey]name{}}
 }
 
+func (p *producers) placeOf(s *session) int {
+	at, _ := slices.BinarySearchFunc(p.inOrder, s.id, func(s *session, id wire.SessionID) int { return cmp.Compare(s.id, id) })
+	return at
+}
+
+func (p *producers) add(s *session) {
+	p.sessions[s.id], p.inOrder = s, slices.Insert(p.inOrder, p.placeOf(s), s)
+}
+
+func (p *producers) remove(s *session) {
+	at := p.placeOf(s)
+	delete(p.sessions, s.id)
+	p.inOrder = slices.Delete(p.inOrder, at, at+1)
+}
+
+// noteName makes a session the latest of its name.
+func (p *producers) noteName(s *session) {
+	p.names[s.nameKey()], p.savedNames = name{s.id, s.cursor}, nil
+}
+
 func (s *session) nameKey() nameKey { return nameKey{s.holder.Member, s.name} }
 
 // oldest returns the lowest sequence whose result is kept.
@@ -97,31 +125,6 @@ func byEnd(a, b *session) int {
 func insertByEnd(sorted []*session, s *session) []*session {
 	at, _ := slices.BinarySearchFunc(sorted, s, byEnd)
 	return slices.Insert(sorted, at, s)
-}
-
-// warm brings some batches' sessions into the processor's cache. Thousands do not stay there,
-// and misses overlap only in loops as short as these.
-func (p *producers) warm(batches []batch.Batch) {
-	found := make([]*session, 0, batch.MaxBatches)
-	for i := range batches {
-		if s := p.sessions[batches[i].Session]; s != nil {
-			found = append(found, s)
-		}
-	}
-	for _, s := range found {
-		s.touch()
-	}
-}
-
-// touch reads from each line of memory that a batch of the session needs. Inlined, it would be dropped.
-//
-//go:noinline
-func (s *session) touch() int { //nolint:unparam // the result only keeps the reads
-	sum := int(s.holder.Member) + int(s.holder.Serial[0]) + int(s.holder.NotAfter) + int(s.expected()) + int(s.newest[0])
-	if len(s.results) > 0 {
-		sum += len(s.results[0]) + len(s.results[len(s.results)-1])
-	}
-	return sum
 }
 
 // openSession returns nil for a session that has ended or never was.
@@ -166,10 +169,11 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 	}
 	p.last++
 	use.open++
-	s := &session{id: p.last, holder: &holder, name: key.name, cursor: p.names[key].cursor, active: env.Elapsed, begun: begun(env, op)}
-	p.sessions[s.id] = s
+	s := &session{id: p.last, name: key.name, cursor: p.names[key].cursor, active: env.Elapsed, begun: begun(env, op)}
+	s.hold(holder)
+	p.add(s)
 	if key.name != "" {
-		p.names[key] = name{s.id, s.cursor}
+		p.noteName(s)
 		if !known {
 			use.names++
 		}
@@ -219,7 +223,7 @@ func lostSends() *wire.Refusal {
 
 // suspend follows a recovery.
 func (p *producers) suspend() {
-	for _, s := range p.sessions {
+	for _, s := range p.inOrder {
 		s.suspended = s.ended == nil
 	}
 }
@@ -233,7 +237,8 @@ func (p *producers) renew(env group.Env, peer identity.Peer, op *wire.RenewProdu
 	p.acknowledge(s, op.GetHad())
 	if s.ended == nil {
 		p.clearAway(s)
-		s.holder, s.active, s.suspended = &peer, env.Elapsed, s.suspended && op.Acked == nil
+		s.hold(peer)
+		s.active, s.suspended = env.Elapsed, s.suspended && op.Acked == nil
 	}
 	return s.ended
 }
@@ -255,6 +260,7 @@ func (p *producers) close(env group.Env, peer identity.Peer, op *wire.CloseProdu
 		return wire.Refuse(wire.Refusal_FENCED, "producer session %d no longer has a name to forget", s.id)
 	}
 	delete(p.names, s.nameKey())
+	p.savedNames = nil
 	p.members.Of(peer.Member).names--
 	return nil
 }
@@ -263,7 +269,7 @@ func (p *producers) close(env group.Env, peer identity.Peer, op *wire.CloseProdu
 func (p *producers) end(env group.Env, s *session, why *wire.Refusal) {
 	p.answer(env, p.members.Of(s.holder.Member))
 	if s.name != "" {
-		p.names[s.nameKey()] = name{s.id, s.cursor}
+		p.noteName(s)
 	}
 	p.clearAway(s)
 	s.ended, s.active, s.cursor = why, env.Elapsed, nil
@@ -273,16 +279,25 @@ func (p *producers) end(env group.Env, s *session, why *wire.Refusal) {
 	for len(use.ended) > env.Cluster.MaxProducers(s.holder.Member) {
 		oldest := use.ended[0]
 		p.forget(oldest, len(oldest.results))
-		delete(p.sessions, oldest.id)
+		p.remove(oldest)
 		use.ended = use.ended[1:]
 	}
 }
 
 // endRevoked ends the sessions of revoked certificates, for the members that have no place left.
 func (p *producers) endRevoked(env group.Env) {
+	var full []wire.MemberID
+	for member, use := range p.members.All() {
+		if use.live() >= env.Cluster.MaxProducers(member) {
+			full = append(full, member)
+		}
+	}
+	if len(full) == 0 { // as is usual, and each session's holder would miss the cache
+		return
+	}
 	var revoked []*session
-	for _, s := range p.sessions {
-		if member := s.holder.Member; s.ended == nil && p.members.Of(member).live() >= env.Cluster.MaxProducers(member) && env.Cluster.Revoked(*s.holder) {
+	for _, s := range p.inOrder {
+		if s.ended == nil && slices.Contains(full, s.holder.Member) && env.Cluster.Revoked(*s.holder) {
 			revoked = append(revoked, s)
 		}
 	}
@@ -297,7 +312,7 @@ func (p *producers) sweep(env group.Env) {
 	if env.Cluster.Rules() >= identity.SixthRules {
 		p.endRevoked(env)
 	}
-	for _, s := range p.sessions {
+	for _, s := range p.sessions { // and not the list, which an end can shorten
 		quiet := time.Duration(env.Elapsed - s.active)
 		switch {
 		case s.ended == nil && !s.away && quiet >= SessionIdle:

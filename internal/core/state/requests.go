@@ -45,6 +45,10 @@ func (m *Machine) executeRequest(env group.Env, r *identity.Request) *wire.Resul
 		result, refusal := m.groups.Execute(env, r)
 		return &wire.Result{Value: &wire.Result_Group{Group: result}, Refusal: refusal}
 	case *wire.Request_OpenProducer:
+		// Its batches would only wait, but on every broker's disk, and readable by whoever a lost vote had shut out.
+		if closure := identity.Closure(env.Cluster); closure != nil {
+			return &wire.Result{Refusal: closure}
+		}
 		opened, refusal := m.producers.open(env, r.Peer, op.OpenProducer)
 		return &wire.Result{Value: &wire.Result_Producer{Producer: opened}, Refusal: refusal}
 	case *wire.Request_RenewProducer:
@@ -68,13 +72,10 @@ func (m *Machine) executeRequest(env group.Env, r *identity.Request) *wire.Resul
 
 func (m *Machine) describeTopic(env group.Env, peer identity.Peer, op *wire.DescribeTopic) (*wire.TopicInfo, *wire.Refusal) {
 	c, member, id := env.Cluster, peer.Member, wire.TopicID(op.GetTopic())
-	if c.Topic(id) == nil {
-		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id)
-	}
 	// A listed archive must be able to finish a deleted topic, and to store one that it cannot read.
 	archives := c.Archives(peer, id)
-	if c.Topic(id).GetDeleted() && !archives {
-		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "topic %s has been deleted", c.Topic(id).GetName())
+	if absence := identity.TopicAbsence(c.Config, id); absence != nil && !archives {
+		return nil, absence
 	}
 	if !archives && !c.MayRead(member, id) && !c.MayWrite(member, id) {
 		return nil, wire.Refuse(wire.Refusal_DENIED, "member %s may neither read nor write topic %s", c.Member(member).GetName(), c.Topic(id).GetName())
@@ -83,10 +84,14 @@ func (m *Machine) describeTopic(env group.Env, peer identity.Peer, op *wire.Desc
 		return nil, denial
 	}
 	topic := m.lanes.of(id)
-	return &wire.TopicInfo{
+	info := &wire.TopicInfo{
 		Starts: topic.starts, Ends: topic.ends(), Splits: topic.splits, Retention: m.retention.describe(env, m.groups, id),
 		RemovedSince: m.retention.removedSince(env, m.control.Steps(), id, op.GetSince()),
-	}, nil
+	}
+	if op.GetSince() != 0 {
+		info.Leads = m.leads.describe(c, id)
+	}
+	return info, nil
 }
 
 // listPage bounds the producers in one answer.

@@ -24,8 +24,6 @@ const (
 	resultOverhead = 48
 	// spareResults is room that spares a busy session a new list for each batch.
 	spareResults = 8
-	// warmTogether sessions fit well within the processor's first cache.
-	warmTogether = 32
 )
 
 // unanswered is a batch that was appended, and has no result yet.
@@ -48,9 +46,7 @@ type resultPlace struct {
 func (p *producers) answer(env group.Env, use *memberUse) {
 	for i, u := range use.unanswered {
 		if i%warmTogether == 0 {
-			for _, next := range use.unanswered[i:min(i+warmTogether, len(use.unanswered))] {
-				next.session.touch()
-			}
+			warmUnanswered(use.unanswered[i:min(i+warmTogether, len(use.unanswered))])
 		}
 		s, b := u.session, u.batch
 		if *u.result = wire.EncodeAppended(b.Hash[:], u.offsets, s.previous(b)); u.committed != nil {
@@ -143,7 +139,7 @@ func (p *producers) fitWindows(env group.Env, member wire.MemberID) {
 		return
 	}
 	var own []*session
-	for _, s := range p.sessions {
+	for _, s := range p.inOrder {
 		if s.holder.Member == member && len(s.results) > 0 {
 			own = append(own, s)
 		}

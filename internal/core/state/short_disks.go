@@ -91,6 +91,8 @@ func (m *Machine) awaited(c *identity.Cluster, member wire.MemberID, topics []by
 	for _, number := range wire.UnpackIDs(topics) {
 		id := wire.TopicID(number)
 		switch name := c.Topic(id).GetName(); {
+		case identity.AwaitsReopening(c):
+			return identity.Closure(c)
 		case !c.MayWrite(member, id): // its batch will be told
 		case m.isHeldBack(id) && r.of(id).hold == wire.Hold_HOLD_EXPIRED:
 			return wire.Refuse(wire.Refusal_LIMIT, "the disks are nearly full, and topic %s takes no events until its groups and archives have taken the expired ones", name)

@@ -23,6 +23,8 @@ type Builder struct {
 	events     int
 	encrypted  bool // some event claims to be
 	dictionary lane.DictionaryNumber
+	newest     int64 // of their timestamps, and 0
+	dated      bool
 }
 
 // A batch's size is not known until it is sealed, so it grows in memory that is used again, up to maxDraft.
@@ -41,9 +43,12 @@ func (b *Builder) Add(event *lane.Fields) {
 	start := len(b.bytes)
 	b.bytes = event.Append(b.bytes)
 	b.dictionary = max(b.dictionary, dictionaryFor(b.bytes[start:]))
-	b.events++
+	b.events, b.newest = b.events+1, max(b.newest, event.Timestamp)
 	b.encrypted = b.encrypted || private.Marked(event.Key)
 }
+
+// Date has the batch say its newest timestamp, if it has room. That needs the seventh rules.
+func (b *Builder) Date() { b.dated = true }
 
 // Events yields those that were added, even once the batch is sealed.
 func (b *Builder) Events() iter.Seq[lane.Event] {
@@ -60,9 +65,12 @@ func (b *Builder) Events() iter.Seq[lane.Event] {
 
 // Seal hashes and signs the batch. The builder must not be used again.
 func (b *Builder) Seal(c *identity.Cluster, signer crypto.Signer, terms Terms) (*Batch, error) {
+	trailer := *cmp.Or(terms.Trailer, &Trailer{})
 	if b.dictionary > 0 {
-		terms.Trailer = new(*cmp.Or(terms.Trailer, &Trailer{}))
-		terms.Trailer.Dictionary = b.dictionary
+		trailer.Dictionary, terms.Trailer = b.dictionary, &trailer
+	}
+	if b.dated && b.events > 0 && len(b.bytes)+trailer.Size()+dateSize+len(terms.Cursor) <= MaxBytes {
+		trailer.Dated, trailer.Newest, terms.Trailer = true, b.newest, &trailer
 	}
 	b.bytes = append(terms.Trailer.Append(b.bytes), terms.Cursor...)
 	terms.append(le.AppendUint32(b.bytes[:signatureSize], uint32(len(b.bytes))), b.events)

@@ -41,5 +41,6 @@ func (b *Builder) Readership(c *identity.Cluster) uint32 {
 // KnownUnder reports whether every build that has the rules in force can read the batch.
 // One that cannot must not be ordered.
 func (b *Batch) KnownUnder(c *identity.Cluster) bool {
-	return (b.Readership == 0 || c.Rules() >= identity.FourthRules) && (b.Trailer == nil || c.Rules() >= identity.FifthRules)
+	return (b.Readership == 0 || c.Rules() >= identity.FourthRules) && (b.Trailer == nil || c.Rules() >= identity.FifthRules) &&
+		(!b.Dated() || c.Rules() >= identity.SeventhRules)
 }

@@ -37,11 +37,8 @@ func CheckLanes(c *identity.Cluster, producer *identity.Peer, b *Batch, commit *
 	for i := range b.Events {
 		id := b.Events[i].Lane
 		if topic == nil || wire.TopicID(topic.Id) != id.Topic {
-			if topic = c.Topic(id.Topic); topic == nil {
-				return wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id.Topic)
-			}
-			if topic.Deleted {
-				return wire.Refuse(wire.Refusal_NOT_FOUND, "topic %s has been deleted", topic.Name)
+			if topic = c.Topic(id.Topic); topic == nil || topic.Deleted {
+				return identity.TopicAbsence(c.Config, id.Topic)
 			}
 			if !c.MayWrite(producer.Member, id.Topic) {
 				return wire.Refuse(wire.Refusal_DENIED, "member %s may not write to topic %s", c.Member(producer.Member).GetName(), topic.Name)

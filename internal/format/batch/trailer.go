@@ -7,12 +7,14 @@ import (
 
 // A trailer's bytes:
 //
-//	u32 size of the whole trailer, u8 dictionary, u64 writer, u16 epoch, u16 runs
+//	u32 size of the whole trailer, u8 dictionary, u64 writer, u16 epoch, 15 bits of runs, 1 that says it is dated
+//	if it is: i64 newest
 //	each run:   u32 topic, u32 lane, u32 events, u32 first sequence, note [8], u64 replaces
 //	the commit, to the end
 const (
-	trailerHeadSize = 17
-	runSize         = 32
+	trailerHeadSize    = 17
+	runSize            = 32
+	datedBit, dateSize = 1 << 15, 8
 )
 
 // MaxRuns bounds the runs of one batch, and so the entries in its result if it is turned back.
@@ -29,6 +31,9 @@ type Trailer struct {
 	Commit []byte
 	// Dictionary is the highest that any packed event may name, since execution sees no event. With 0, none is packed.
 	Dictionary lane.DictionaryNumber
+	// Dated says that no event has a timestamp after Newest, from the seventh rules on.
+	Dated  bool
+	Newest int64
 }
 
 // WriterID names a writer among its member's. A Kafka producer is one.
@@ -52,7 +57,11 @@ func (t *Trailer) Size() int {
 	if t == nil {
 		return 0
 	}
-	return trailerHeadSize + len(t.Runs)*runSize + len(t.Commit)
+	size := trailerHeadSize + len(t.Runs)*runSize + len(t.Commit)
+	if t.Dated {
+		size += dateSize
+	}
+	return size
 }
 
 // Append encodes the trailer, which may be nil, at the end of b.
@@ -62,7 +71,11 @@ func (t *Trailer) Append(b []byte) []byte {
 	}
 	b = append(le.AppendUint32(b, uint32(t.Size())), byte(t.Dictionary))
 	b = le.AppendUint16(le.AppendUint64(b, uint64(t.Writer)), t.Epoch)
-	b = le.AppendUint16(b, uint16(len(t.Runs)))
+	if t.Dated {
+		b = le.AppendUint64(le.AppendUint16(b, uint16(len(t.Runs))|datedBit), uint64(t.Newest))
+	} else {
+		b = le.AppendUint16(b, uint16(len(t.Runs)))
+	}
 	for _, r := range t.Runs {
 		b = le.AppendUint32(le.AppendUint32(b, uint32(r.Lane.Topic)), r.Lane.Number)
 		b = le.AppendUint32(le.AppendUint32(b, r.Events), r.First)
@@ -78,6 +91,9 @@ func ParseTrailer(b []byte, events int) (*Trailer, error) {
 	}
 	t := &Trailer{Dictionary: lane.DictionaryNumber(b[4]), Writer: WriterID(le.Uint64(b[5:])), Epoch: le.Uint16(b[13:])}
 	runs, rest := int(le.Uint16(b[15:])), b[trailerHeadSize:]
+	if t.Dated = runs&datedBit != 0 && len(rest) >= dateSize; t.Dated {
+		runs, t.Newest, rest = runs-datedBit, int64(le.Uint64(rest)), rest[dateSize:]
+	}
 	if runs > MaxRuns || len(rest) < runs*runSize {
 		return nil, ErrMalformed
 	}

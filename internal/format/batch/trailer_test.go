@@ -108,6 +108,7 @@ func TestAnEventIsPackedOnlyWhereTheTrailerSaysSo(t *testing.T) {
 
 func FuzzParseTrailer(f *testing.F) {
 	f.Add(fullTrailer().Append(nil), 3)
+	f.Add((&batch.Trailer{Dated: true, Newest: 9}).Append(nil), 3)
 	f.Fuzz(func(t *testing.T, input []byte, events int) {
 		if trailer, err := batch.ParseTrailer(input, events); err == nil && !bytes.Equal(trailer.Append(nil), input) {
 			t.Errorf("%+v does not encode to itself", trailer)
@@ -123,4 +124,25 @@ func FuzzParsePruned(f *testing.F) {
 			t.Errorf("the batch does not end with %+v and its cursor", b.Trailer)
 		}
 	})
+}
+
+func TestABatchCannotHideATimestampAfterItsDate(t *testing.T) {
+	keys := identitytest.New(4, 1)
+	producer, sixth := keys.Credential(0, identity.Producer), identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.SixthRules) })
+	seal := func(trailer *batch.Trailer, date bool) (*batch.Batch, error) {
+		b := batch.NewBuilder(0)
+		for _, stamp := range []int64{5, 9, 7} {
+			b.Add(&lane.Fields{Lane: lane.ID{Topic: 1}, Timestamp: stamp})
+		}
+		if date {
+			b.Date()
+		}
+		return b.Seal(keys.Cluster, producer.Signer, batch.Terms{Key: producer.Peer.Key, Trailer: trailer})
+	}
+	if b, err := seal(nil, true); err != nil || !b.Dated() || b.Trailer.Newest != 9 || !b.KnownUnder(keys.Cluster) || b.KnownUnder(sixth.Cluster) {
+		t.Errorf("a dated batch is %+v: %v", b, err)
+	}
+	if _, err := seal(&batch.Trailer{Dated: true, Newest: 8}, false); !errors.Is(err, batch.ErrMalformed) {
+		t.Errorf("with too early a date: %v", err)
+	}
 }

@@ -105,12 +105,6 @@ func (e *Era) Judge(p Position) Fate {
 // Era returns the one that the cluster's signatures name.
 func (c *Cluster) Era() *Era { return c.era }
 
-// RetentionPaused reports whether a recovery may have lost votes that protected events, and members have yet to say
-// that they have repeated them. Until then, neither brokers nor archivers remove any.
-func RetentionPaused(c *Cluster) bool {
-	return c.era.Terms.GetPausesRetention() && c.Config.GetSettings().GetRetentionResumedIn() != c.era.Serial
-}
-
 // In returns the same configuration in another era.
 func (c Cluster) In(e *Era) *Cluster {
 	c.era = e

@@ -78,12 +78,12 @@ var sixthRulesFields = map[protoreflect.FullName]bool{
 
 // seventhRulesFields are those that requests gained with the seventh rules.
 var seventhRulesFields = map[protoreflect.FullName]bool{
-	"tallylog.Group.more_topics":             true,
-	"tallylog.Join.more_topics":              true,
-	"tallylog.RenewProducer.awaited_topics":  true,
-	"tallylog.Settings.retention_resumed_in": true,
-	"tallylog.Request.retire_relay":          true,
-	"tallylog.Silence.debts":                 true,
+	"tallylog.Group.more_topics":            true,
+	"tallylog.Join.more_topics":             true,
+	"tallylog.RenewProducer.awaited_topics": true,
+	"tallylog.Settings.reopened_in":         true,
+	"tallylog.Request.retire_relay":         true,
+	"tallylog.Silence.debts":                true,
 }
 
 // firstKnownTo gives the rules with which requests gained each of those fields.

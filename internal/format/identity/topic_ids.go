@@ -33,6 +33,17 @@ func TopicName(config *wire.Cluster, id wire.TopicID) string {
 	return cmp.Or(TopicIn(config, id).GetName(), fmt.Sprint("#", id))
 }
 
+// TopicAbsence says why an id names no live topic, or is nil if it names one.
+func TopicAbsence(config *wire.Cluster, id wire.TopicID) *wire.Refusal {
+	switch topic := TopicIn(config, id); {
+	case id == 0 || uint32(id) > LastTopic(config):
+		return wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id)
+	case topic == nil || topic.Deleted:
+		return wire.Refuse(wire.Refusal_NOT_FOUND, "topic %s has been deleted", TopicName(config, id))
+	}
+	return nil
+}
+
 // LastTopic returns the highest id that has been given, or 0.
 func LastTopic(config *wire.Cluster) uint32 {
 	if n := len(config.GetTopics()); n > 0 {

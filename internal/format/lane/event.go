@@ -202,10 +202,9 @@ func (e Event) Digest() proof.Hash { return sha256.Sum256(e) }
 
 // Leaf is the public hash of the event with that digest.
 func Leaf(digest *proof.Hash) proof.Hash {
-	var b [1 + proof.Size]byte
-	b[0] = byte(proof.KindEventLeaf)
-	copy(b[1:], digest[:])
-	return sha256.Sum256(b[:])
+	b := proof.Short{byte(proof.KindEventLeaf)}
+	*(*proof.Hash)(b[1:]) = *digest
+	return b.Sum(1 + proof.Size)
 }
 
 // A packed value starts with a byte for its dictionary's number, and three for its plain length.

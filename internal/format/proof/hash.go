@@ -58,6 +58,17 @@ const (
 
 // Sum hashes kind and then the parts. At most one part may vary in length.
 func Sum(kind Kind, parts ...[]byte) Hash {
+	size := 1
+	for _, p := range parts {
+		size += len(p)
+	}
+	if size <= MaxShort {
+		short, at := Short{byte(kind)}, 1
+		for _, p := range parts {
+			at += copy(short[at:], p)
+		}
+		return short.Sum(size)
+	}
 	h := sha256.New()
 	h.Write([]byte{byte(kind)})
 	for _, p := range parts {

@@ -2,7 +2,6 @@ package proof
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"math/bits"
 	"slices"
 
@@ -156,9 +155,7 @@ func step(node *Hash, siblings []byte, turns uint64) Hash {
 func Pair(left, right Hash) Hash { return parent(&left, &right) }
 
 func parent(left, right *Hash) Hash {
-	var b [1 + 2*Size]byte
-	b[0] = byte(KindNode)
-	copy(b[1:], left[:])
-	copy(b[1+Size:], right[:])
-	return sha256.Sum256(b[:])
+	b := Short{byte(KindNode)}
+	*(*Hash)(b[1:]), *(*Hash)(b[1+Size:]) = *left, *right
+	return b.Sum(1 + 2*Size)
 }

@@ -22,7 +22,7 @@ const (
 )
 
 // ToProducer is what a relay sends a producer. A producer's frames have a batch as their body.
-// Their head is empty, or is one byte if the batch keeps to a beat that the relay gave.
+// Their head has one byte if the batch keeps to a beat that the relay gave, and then the batch's hash if the relay wants that.
 type ToProducer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *Proven                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"` // a BatchResult
@@ -31,10 +31,12 @@ type ToProducer struct {
 	Earlier [][]byte `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	Grant   int64    `protobuf:"varint,4,opt,name=grant,proto3" json:"grant,omitempty"` // the bytes that may be sent and have no result, or 0 for any
 	// Only a relay of the producer's own member is believed about this.
-	Wait     int64  `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`                         // it waits for the brokers' credit, and will speak again this soon
-	Beat     int64  `protobuf:"varint,6,opt,name=beat,proto3" json:"beat,omitempty"`                         // the time between the small batches of a producer that does not wait for results
-	NextBeat int64  `protobuf:"varint,7,opt,name=next_beat,json=nextBeat,proto3" json:"next_beat,omitempty"` // how soon one is due, or 0 if that does not matter
-	Slowness uint32 `protobuf:"varint,8,opt,name=slowness,proto3" json:"slowness,omitempty"`                 // of the relay itself, as a stall.Slowness
+	Wait        int64  `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`                                   // it waits for the brokers' credit, and will speak again this soon
+	Beat        int64  `protobuf:"varint,6,opt,name=beat,proto3" json:"beat,omitempty"`                                   // the time between the small batches of a producer that does not wait for results
+	NextBeat    int64  `protobuf:"varint,7,opt,name=next_beat,json=nextBeat,proto3" json:"next_beat,omitempty"`           // how soon one is due, or 0 if that does not matter
+	Slowness    uint32 `protobuf:"varint,8,opt,name=slowness,proto3" json:"slowness,omitempty"`                           // of the relay itself, as a stall.Slowness
+	WantsHashes bool   `protobuf:"varint,13,opt,name=wants_hashes,json=wantsHashes,proto3" json:"wants_hashes,omitempty"` // so that it need not hash the batches itself
+	Cap         int64  `protobuf:"varint,14,opt,name=cap,proto3" json:"cap,omitempty"`                                    // the producer's part of its application's cap, in bytes a second, or 0 if that has none
 	// Only a standalone relay of the producer's own member is believed about the rest.
 	MoveTo        *StreamInfo `protobuf:"bytes,9,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"` // another such relay, which the producer should use
 	Era           uint64      `protobuf:"varint,10,opt,name=era,proto3" json:"era,omitempty"`                   // the serial of the relay's
@@ -126,6 +128,20 @@ func (x *ToProducer) GetNextBeat() int64 {
 func (x *ToProducer) GetSlowness() uint32 {
 	if x != nil {
 		return x.Slowness
+	}
+	return 0
+}
+
+func (x *ToProducer) GetWantsHashes() bool {
+	if x != nil {
+		return x.WantsHashes
+	}
+	return false
+}
+
+func (x *ToProducer) GetCap() int64 {
+	if x != nil {
+		return x.Cap
 	}
 	return 0
 }
@@ -566,8 +582,9 @@ type StreamStatus struct {
 	Store string `protobuf:"bytes,11,opt,name=store,proto3" json:"store,omitempty"` // the address of the store that the relay should use, if it is at another
 	// The connection that the relay moved from is still read, so what was sent on it need not be sent again.
 	CarryOn       bool  `protobuf:"varint,20,opt,name=carry_on,json=carryOn,proto3" json:"carry_on,omitempty"`
-	Beat          int64 `protobuf:"varint,21,opt,name=beat,proto3" json:"beat,omitempty"`   // the same as block_gap, for relays that keep a beat of their own
-	Clock         int64 `protobuf:"varint,22,opt,name=clock,proto3" json:"clock,omitempty"` // the brokers' common one. Beats fall at its multiples of their length
+	Beat          int64 `protobuf:"varint,21,opt,name=beat,proto3" json:"beat,omitempty"`     // the same as block_gap, for relays that keep a beat of their own
+	Clock         int64 `protobuf:"varint,22,opt,name=clock,proto3" json:"clock,omitempty"`   // the brokers' common one. Beats fall at its multiples of their length
+	Ration        int64 `protobuf:"varint,30,opt,name=ration,proto3" json:"ration,omitempty"` // the bytes that may be sent in a second: 0 if there is no limit, and below that if the broker trails
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +717,13 @@ func (x *StreamStatus) GetClock() int64 {
 	return 0
 }
 
+func (x *StreamStatus) GetRation() int64 {
+	if x != nil {
+		return x.Ration
+	}
+	return 0
+}
+
 // Pull names a bundle. A broker sends it to ask, and gets it back with the bundle
 // as the body, or with no body if the peer cannot supply it.
 type Pull struct {
@@ -793,7 +817,7 @@ var File_append_proto protoreflect.FileDescriptor
 
 const file_append_proto_rawDesc = "" +
 	"\n" +
-	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xca\x02\n" +
+	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xff\x02\n" +
 	"\n" +
 	"ToProducer\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x12\n" +
@@ -803,7 +827,9 @@ const file_append_proto_rawDesc = "" +
 	"\x04wait\x18\x05 \x01(\x03R\x04wait\x12\x12\n" +
 	"\x04beat\x18\x06 \x01(\x03R\x04beat\x12\x1b\n" +
 	"\tnext_beat\x18\a \x01(\x03R\bnextBeat\x12\x1a\n" +
-	"\bslowness\x18\b \x01(\rR\bslowness\x12-\n" +
+	"\bslowness\x18\b \x01(\rR\bslowness\x12!\n" +
+	"\fwants_hashes\x18\r \x01(\bR\vwantsHashes\x12\x10\n" +
+	"\x03cap\x18\x0e \x01(\x03R\x03cap\x12-\n" +
 	"\amove_to\x18\t \x01(\v2\x14.tallylog.StreamInfoR\x06moveTo\x12\x10\n" +
 	"\x03era\x18\n" +
 	" \x01(\x04R\x03era\x12\x18\n" +
@@ -836,7 +862,7 @@ const file_append_proto_rawDesc = "" +
 	"\rBundleOutcome\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\"\n" +
-	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\xe6\x02\n" +
+	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\xfe\x02\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x1a\n" +
 	"\bexecuted\x18\x02 \x01(\x04R\bexecuted\x12\x1b\n" +
@@ -852,7 +878,8 @@ const file_append_proto_rawDesc = "" +
 	"\x05store\x18\v \x01(\tR\x05store\x12\x19\n" +
 	"\bcarry_on\x18\x14 \x01(\bR\acarryOn\x12\x12\n" +
 	"\x04beat\x18\x15 \x01(\x03R\x04beat\x12\x14\n" +
-	"\x05clock\x18\x16 \x01(\x03R\x05clockB\t\n" +
+	"\x05clock\x18\x16 \x01(\x03R\x05clock\x12\x16\n" +
+	"\x06ration\x18\x1e \x01(\x03R\x06rationB\t\n" +
 	"\a_resend\"\x90\x01\n" +
 	"\x04Pull\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +

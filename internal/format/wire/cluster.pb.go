@@ -1112,18 +1112,18 @@ func (x *Group) GetMoreTopics() []byte {
 }
 
 type Settings struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	RetentionAge       int64                  `protobuf:"varint,1,opt,name=retention_age,json=retentionAge,proto3" json:"retention_age,omitempty"`
-	RetentionBytes     uint64                 `protobuf:"varint,2,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"`
-	CheckpointBytes    uint64                 `protobuf:"varint,3,opt,name=checkpoint_bytes,json=checkpointBytes,proto3" json:"checkpoint_bytes,omitempty"`      // payload bytes between checkpoints
-	BatchesPerSecond   uint32                 `protobuf:"varint,4,opt,name=batches_per_second,json=batchesPerSecond,proto3" json:"batches_per_second,omitempty"` // the cluster's budget of producer signatures
-	MaxWorkers         uint32                 `protobuf:"varint,5,opt,name=max_workers,json=maxWorkers,proto3" json:"max_workers,omitempty"`                     // for each member
-	MaxJoinsPerMinute  uint32                 `protobuf:"varint,6,opt,name=max_joins_per_minute,json=maxJoinsPerMinute,proto3" json:"max_joins_per_minute,omitempty"`
-	MaxProducers       uint32                 `protobuf:"varint,7,opt,name=max_producers,json=maxProducers,proto3" json:"max_producers,omitempty"`
-	MaxStreams         uint32                 `protobuf:"varint,8,opt,name=max_streams,json=maxStreams,proto3" json:"max_streams,omitempty"`
-	RetentionResumedIn uint64                 `protobuf:"varint,20,opt,name=retention_resumed_in,json=retentionResumedIn,proto3" json:"retention_resumed_in,omitempty"` // from the seventh rules: the serial of the last era in which members voted for that
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	RetentionAge      int64                  `protobuf:"varint,1,opt,name=retention_age,json=retentionAge,proto3" json:"retention_age,omitempty"`
+	RetentionBytes    uint64                 `protobuf:"varint,2,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"`
+	CheckpointBytes   uint64                 `protobuf:"varint,3,opt,name=checkpoint_bytes,json=checkpointBytes,proto3" json:"checkpoint_bytes,omitempty"`      // payload bytes between checkpoints
+	BatchesPerSecond  uint32                 `protobuf:"varint,4,opt,name=batches_per_second,json=batchesPerSecond,proto3" json:"batches_per_second,omitempty"` // the cluster's budget of producer signatures
+	MaxWorkers        uint32                 `protobuf:"varint,5,opt,name=max_workers,json=maxWorkers,proto3" json:"max_workers,omitempty"`                     // for each member
+	MaxJoinsPerMinute uint32                 `protobuf:"varint,6,opt,name=max_joins_per_minute,json=maxJoinsPerMinute,proto3" json:"max_joins_per_minute,omitempty"`
+	MaxProducers      uint32                 `protobuf:"varint,7,opt,name=max_producers,json=maxProducers,proto3" json:"max_producers,omitempty"`
+	MaxStreams        uint32                 `protobuf:"varint,8,opt,name=max_streams,json=maxStreams,proto3" json:"max_streams,omitempty"`
+	ReopenedIn        uint64                 `protobuf:"varint,20,opt,name=reopened_in,json=reopenedIn,proto3" json:"reopened_in,omitempty"` // from the seventh rules: the serial of the last era in which members voted for that
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -1212,9 +1212,9 @@ func (x *Settings) GetMaxStreams() uint32 {
 	return 0
 }
 
-func (x *Settings) GetRetentionResumedIn() uint64 {
+func (x *Settings) GetReopenedIn() uint64 {
 	if x != nil {
-		return x.RetentionResumedIn
+		return x.ReopenedIn
 	}
 	return 0
 }
@@ -1495,7 +1495,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06bounds\x18\x0f \x01(\fR\x06bounds\x12\x1b\n" +
 	"\tmay_stall\x18\x10 \x01(\rR\bmayStall\x12\x1f\n" +
 	"\vmore_topics\x18\x14 \x01(\fR\n" +
-	"moreTopics\"\xfb\x02\n" +
+	"moreTopics\"\xea\x02\n" +
 	"\bSettings\x12#\n" +
 	"\rretention_age\x18\x01 \x01(\x03R\fretentionAge\x12'\n" +
 	"\x0fretention_bytes\x18\x02 \x01(\x04R\x0eretentionBytes\x12)\n" +
@@ -1506,8 +1506,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x14max_joins_per_minute\x18\x06 \x01(\rR\x11maxJoinsPerMinute\x12#\n" +
 	"\rmax_producers\x18\a \x01(\rR\fmaxProducers\x12\x1f\n" +
 	"\vmax_streams\x18\b \x01(\rR\n" +
-	"maxStreams\x120\n" +
-	"\x14retention_resumed_in\x18\x14 \x01(\x04R\x12retentionResumedIn\"\xe7\x01\n" +
+	"maxStreams\x12\x1f\n" +
+	"\vreopened_in\x18\x14 \x01(\x04R\n" +
+	"reopenedIn\"\xe7\x01\n" +
 	"\rCertifiedPeer\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
 	"\x05roles\x18\x02 \x01(\rR\x05roles\x12\x10\n" +

@@ -21,10 +21,13 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// maxDepth is how deeply messages may be nested.
+const maxDepth = 16
+
 // Decode parses untrusted bytes into m. Unknown fields are dropped, so that a peer cannot
 // smuggle bytes into replicated state. Where one could change the meaning, ask Dropped.
 func Decode(b []byte, m proto.Message) error {
-	return proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: 16}.Unmarshal(b, m)
+	return proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxDepth}.Unmarshal(b, m)
 }
 
 // Time is t as messages hold it, or 0 before 1970. Unlike UnixNano, it does not wrap in the far future.

@@ -26,13 +26,19 @@ import (
 func Encode(m proto.Message) []byte {
 	scratch := scratches.Get().(*[]byte)
 	defer scratches.Put(scratch)
-	*scratch = layoutOf(reflect.TypeOf(m)).appendMessage((*scratch)[:0], reflect.ValueOf(m))
+	*scratch = Append((*scratch)[:0], m)
 	return slices.Clone(*scratch)
 }
 
-// EncodeLarge is Encode for megabytes, which it measures first so that it never copies them.
-func EncodeLarge(m proto.Message) []byte {
-	return layoutOf(reflect.TypeOf(m)).appendMessage(make([]byte, 0, proto.Size(m)), reflect.ValueOf(m))
+// Append is Encode in place. A large message can be appended in parts, each with later fields than the last.
+func Append(b []byte, m proto.Message) []byte {
+	return layoutOf(reflect.TypeOf(m)).appendMessage(b, reflect.ValueOf(m))
+}
+
+// AppendField adds a field that is a message, whose parts the function appends.
+func AppendField(b []byte, number protowire.Number, parts func([]byte) []byte) []byte {
+	b = protowire.AppendTag(b, number, protowire.BytesType)
+	return insertLength(parts(b), len(b))
 }
 
 var scratches = sync.Pool{New: func() any { return new([]byte{}) }}

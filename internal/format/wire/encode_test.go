@@ -38,15 +38,16 @@ func TestEachRuleOfTheEncodingHasFixedBytes(t *testing.T) {
 
 // It also fails for a field of a kind that Encode does not know.
 func TestEveryMessageDecodesToWhatWasEncoded(t *testing.T) {
-	random, types := rand.New(rand.NewPCG(1, 1)), 0
+	types := 0
 	protoregistry.GlobalTypes.RangeMessages(func(kind protoreflect.MessageType) bool {
 		if kind.Descriptor().ParentFile().Package() != "tallylog" {
 			return true
 		}
 		types++
+		random := rand.New(rand.NewPCG(1, 1)) // for each, since they come in any order
 		for range 40 {
 			m, decoded := kind.New().Interface(), kind.New().Interface()
-			fill(random, m.ProtoReflect())
+			fill(random, m.ProtoReflect(), maxDepth)
 			b := Encode(m)
 			if err := Decode(b, decoded); err != nil || !proto.Equal(m, decoded) || Dropped(b, decoded) || len(b) != proto.Size(m) {
 				t.Fatalf("%T %v came back as %v, %v", m, m, decoded, err)
@@ -59,24 +60,25 @@ func TestEveryMessageDecodesToWhatWasEncoded(t *testing.T) {
 	}
 }
 
-func fill(random *rand.Rand, m protoreflect.Message) {
+// fill nests no deeper than Decode allows, since some messages can contain themselves.
+func fill(random *rand.Rand, m protoreflect.Message, depth int) {
 	for i := range m.Descriptor().Fields().Len() {
 		switch f := m.Descriptor().Fields().Get(i); {
-		case random.IntN(3) == 0:
+		case random.IntN(3) == 0, depth == 1 && f.Message() != nil:
 		case f.IsList():
 			for list := m.Mutable(f).List(); random.IntN(2) == 0; {
-				list.Append(draw(random, f, list.NewElement()))
+				list.Append(draw(random, f, list.NewElement(), depth))
 			}
 		default:
-			m.Set(f, draw(random, f, m.NewField(f)))
+			m.Set(f, draw(random, f, m.NewField(f), depth))
 		}
 	}
 }
 
-func draw(random *rand.Rand, f protoreflect.FieldDescriptor, zero protoreflect.Value) protoreflect.Value {
+func draw(random *rand.Rand, f protoreflect.FieldDescriptor, zero protoreflect.Value, depth int) protoreflect.Value {
 	n := random.Uint64() >> random.IntN(80)
 	if f.Message() != nil {
-		fill(random, zero.Message())
+		fill(random, zero.Message(), depth-1)
 		return zero
 	}
 	return protoreflect.ValueOf(map[protoreflect.Kind]any{

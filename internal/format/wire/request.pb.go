@@ -35,6 +35,7 @@ const (
 	Refusal_RUNS_TURNED_BACK   Refusal_Code = 8  // likewise, but the batch has a run that is out of order or has no room
 	Refusal_COMMIT_TURNED_BACK Refusal_Code = 12 // likewise, but the group did not accept all of the batch's commit
 	Refusal_TRIMMED            Refusal_Code = 13 // retention has overtaken a member's own group
+	Refusal_AWAITS_REOPENING   Refusal_Code = 14 // a recovery may have lost votes, and members have yet to say that they have repeated them
 )
 
 // Enum value maps for Refusal_Code.
@@ -51,6 +52,7 @@ var (
 		8:  "RUNS_TURNED_BACK",
 		12: "COMMIT_TURNED_BACK",
 		13: "TRIMMED",
+		14: "AWAITS_REOPENING",
 	}
 	Refusal_Code_value = map[string]int32{
 		"INVALID":            0,
@@ -64,6 +66,7 @@ var (
 		"RUNS_TURNED_BACK":   8,
 		"COMMIT_TURNED_BACK": 12,
 		"TRIMMED":            13,
+		"AWAITS_REOPENING":   14,
 	}
 )
 
@@ -143,7 +146,7 @@ func (x BatchResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchResult_Status.Descriptor instead.
 func (BatchResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{30, 0}
+	return file_request_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // SignedRequest is a request with its author's certificate and signature.
@@ -1640,7 +1643,7 @@ func (x *Readership) GetGenerations() []uint32 {
 type DescribeTopic struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
-	Since         int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"` // asks for removed_since
+	Since         int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"` // asks for removed_since, and leads
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2569,6 +2572,7 @@ type TopicInfo struct {
 	Retention     *TopicRetention        `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
 	RemovedSince  bool                   `protobuf:"varint,4,opt,name=removed_since,json=removedSince,proto3" json:"removed_since,omitempty"` // retention has removed history from the time asked about, or later
 	Splits        []*Split               `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`                                  // oldest first
+	Leads         []*Lead                `protobuf:"bytes,20,rep,name=leads,proto3" json:"leads,omitempty"`                                   // if a time was asked about, from the seventh rules
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2638,6 +2642,74 @@ func (x *TopicInfo) GetSplits() []*Split {
 	return nil
 }
 
+func (x *TopicInfo) GetLeads() []*Lead {
+	if x != nil {
+		return x.Leads
+	}
+	return nil
+}
+
+// Lead says that a topic's events in the blocks of some times may have timestamps so far ahead of those.
+type Lead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Through       int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Ahead         int64                  `protobuf:"varint,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lead) Reset() {
+	*x = Lead{}
+	mi := &file_request_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lead) ProtoMessage() {}
+
+func (x *Lead) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lead.ProtoReflect.Descriptor instead.
+func (*Lead) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Lead) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Lead) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Lead) GetAhead() int64 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
 // BatchResult is the leaf that answers one batch.
 type BatchResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2659,7 +2731,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_request_proto_msgTypes[30]
+	mi := &file_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2743,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[30]
+	mi := &file_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2756,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{30}
+	return file_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BatchResult) GetBatch() []byte {
@@ -2890,10 +2962,10 @@ const file_request_proto_rawDesc = "" +
 	"\bproposal\x18\f \x01(\v2\x16.tallylog.ProposalInfoH\x00R\bproposal\x126\n" +
 	"\tproducers\x18\r \x01(\v2\x16.tallylog.ProducerListH\x00R\tproducers\x12.\n" +
 	"\x06writer\x18( \x01(\v2\x14.tallylog.WriterInfoH\x00R\x06writerB\a\n" +
-	"\x05value\"\x85\x02\n" +
+	"\x05value\"\x9b\x02\n" +
 	"\aRefusal\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.tallylog.Refusal.CodeR\x04code\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb5\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xcb\x01\n" +
 	"\x04Code\x12\v\n" +
 	"\aINVALID\x10\x00\x12\n" +
 	"\n" +
@@ -2907,7 +2979,8 @@ const file_request_proto_rawDesc = "" +
 	"\x0fREADERS_CHANGED\x10\a\x12\x14\n" +
 	"\x10RUNS_TURNED_BACK\x10\b\x12\x16\n" +
 	"\x12COMMIT_TURNED_BACK\x10\f\x12\v\n" +
-	"\aTRIMMED\x10\r\"~\n" +
+	"\aTRIMMED\x10\r\x12\x14\n" +
+	"\x10AWAITS_REOPENING\x10\x0e\"~\n" +
 	"\n" +
 	"StreamInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -2965,13 +3038,18 @@ const file_request_proto_rawDesc = "" +
 	"\x06holder\x18\x05 \x01(\tR\x06holder\x12\x18\n" +
 	"\abatches\x18\x06 \x01(\x04R\abatches\x12\x12\n" +
 	"\x04idle\x18\a \x01(\x03R\x04idle\x12\x12\n" +
-	"\x04away\x18\b \x01(\bR\x04away\"\xbd\x01\n" +
+	"\x04away\x18\b \x01(\bR\x04away\"\xe3\x01\n" +
 	"\tTopicInfo\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x04R\x04ends\x126\n" +
 	"\tretention\x18\x03 \x01(\v2\x18.tallylog.TopicRetentionR\tretention\x12#\n" +
 	"\rremoved_since\x18\x04 \x01(\bR\fremovedSince\x12'\n" +
-	"\x06splits\x18\b \x03(\v2\x0f.tallylog.SplitR\x06splits\"\x99\x03\n" +
+	"\x06splits\x18\b \x03(\v2\x0f.tallylog.SplitR\x06splits\x12$\n" +
+	"\x05leads\x18\x14 \x03(\v2\x0e.tallylog.LeadR\x05leads\"J\n" +
+	"\x04Lead\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x14\n" +
+	"\x05ahead\x18\x03 \x01(\x03R\x05ahead\"\x99\x03\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x124\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1c.tallylog.BatchResult.StatusR\x06status\x12\x18\n" +
@@ -3002,7 +3080,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_request_proto_goTypes = []any{
 	(Refusal_Code)(0),       // 0: tallylog.Refusal.Code
 	(BatchResult_Status)(0), // 1: tallylog.BatchResult.Status
@@ -3036,21 +3114,22 @@ var file_request_proto_goTypes = []any{
 	(*ProducerList)(nil),    // 29: tallylog.ProducerList
 	(*ProducerInfo)(nil),    // 30: tallylog.ProducerInfo
 	(*TopicInfo)(nil),       // 31: tallylog.TopicInfo
-	(*BatchResult)(nil),     // 32: tallylog.BatchResult
-	(*GroupRequest)(nil),    // 33: tallylog.GroupRequest
-	(*Cluster)(nil),         // 34: tallylog.Cluster
-	(*Signed)(nil),          // 35: tallylog.Signed
-	(*GroupResult)(nil),     // 36: tallylog.GroupResult
-	(*Recovery)(nil),        // 37: tallylog.Recovery
-	(*TopicRetention)(nil),  // 38: tallylog.TopicRetention
-	(*Split)(nil),           // 39: tallylog.Split
+	(*Lead)(nil),            // 32: tallylog.Lead
+	(*BatchResult)(nil),     // 33: tallylog.BatchResult
+	(*GroupRequest)(nil),    // 34: tallylog.GroupRequest
+	(*Cluster)(nil),         // 35: tallylog.Cluster
+	(*Signed)(nil),          // 36: tallylog.Signed
+	(*GroupResult)(nil),     // 37: tallylog.GroupResult
+	(*Recovery)(nil),        // 38: tallylog.Recovery
+	(*TopicRetention)(nil),  // 39: tallylog.TopicRetention
+	(*Split)(nil),           // 40: tallylog.Split
 }
 var file_request_proto_depIdxs = []int32{
 	4,  // 0: tallylog.Request.open_stream:type_name -> tallylog.OpenStream
 	5,  // 1: tallylog.Request.rejoin:type_name -> tallylog.Rejoin
 	7,  // 2: tallylog.Request.open_producer:type_name -> tallylog.OpenProducer
 	9,  // 3: tallylog.Request.close_producer:type_name -> tallylog.CloseProducer
-	33, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
+	34, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
 	19, // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
 	21, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
 	6,  // 7: tallylog.Request.ping:type_name -> tallylog.Ping
@@ -3060,44 +3139,45 @@ var file_request_proto_depIdxs = []int32{
 	14, // 11: tallylog.Request.approve:type_name -> tallylog.Approve
 	15, // 12: tallylog.Request.withdraw:type_name -> tallylog.Withdraw
 	16, // 13: tallylog.Request.revoke:type_name -> tallylog.Revoke
-	34, // 14: tallylog.Propose.next:type_name -> tallylog.Cluster
+	35, // 14: tallylog.Propose.next:type_name -> tallylog.Cluster
 	2,  // 15: tallylog.MembersChange.proposal:type_name -> tallylog.SignedRequest
 	2,  // 16: tallylog.MembersChange.approvals:type_name -> tallylog.SignedRequest
-	35, // 17: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
-	34, // 18: tallylog.MembersChange.rebased:type_name -> tallylog.Cluster
+	36, // 17: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
+	35, // 18: tallylog.MembersChange.rebased:type_name -> tallylog.Cluster
 	23, // 19: tallylog.Result.refusal:type_name -> tallylog.Refusal
 	24, // 20: tallylog.Result.stream:type_name -> tallylog.StreamInfo
 	25, // 21: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
-	36, // 22: tallylog.Result.group:type_name -> tallylog.GroupResult
+	37, // 22: tallylog.Result.group:type_name -> tallylog.GroupResult
 	26, // 23: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
 	31, // 24: tallylog.Result.topic:type_name -> tallylog.TopicInfo
 	28, // 25: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
 	29, // 26: tallylog.Result.producers:type_name -> tallylog.ProducerList
 	11, // 27: tallylog.Result.writer:type_name -> tallylog.WriterInfo
 	0,  // 28: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
-	34, // 29: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
+	35, // 29: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
 	24, // 30: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
 	28, // 31: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
 	18, // 32: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
 	27, // 33: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
 	20, // 34: tallylog.ClusterInfo.readership:type_name -> tallylog.Readership
-	37, // 35: tallylog.ClusterInfo.recoveries:type_name -> tallylog.Recovery
+	38, // 35: tallylog.ClusterInfo.recoveries:type_name -> tallylog.Recovery
 	24, // 36: tallylog.ClusterInfo.silent_relays:type_name -> tallylog.StreamInfo
 	28, // 37: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
-	34, // 38: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
-	34, // 39: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
-	34, // 40: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
+	35, // 38: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
+	35, // 39: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
+	35, // 40: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
 	30, // 41: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
-	38, // 42: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
-	39, // 43: tallylog.TopicInfo.splits:type_name -> tallylog.Split
-	1,  // 44: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	23, // 45: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	36, // 46: tallylog.BatchResult.commit:type_name -> tallylog.GroupResult
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	39, // 42: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
+	40, // 43: tallylog.TopicInfo.splits:type_name -> tallylog.Split
+	32, // 44: tallylog.TopicInfo.leads:type_name -> tallylog.Lead
+	1,  // 45: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	23, // 46: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	37, // 47: tallylog.BatchResult.commit:type_name -> tallylog.GroupResult
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -3147,7 +3227,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

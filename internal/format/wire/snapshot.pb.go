@@ -32,7 +32,8 @@ type StateSnapshot struct {
 	Producers     *ProducersSnapshot     `protobuf:"bytes,5,opt,name=producers,proto3" json:"producers,omitempty"`
 	Retention     *RetentionSnapshot     `protobuf:"bytes,6,opt,name=retention,proto3" json:"retention,omitempty"`
 	Groups        *GroupsSnapshot        `protobuf:"bytes,7,opt,name=groups,proto3" json:"groups,omitempty"`
-	Writers       []*WriterSnapshot      `protobuf:"bytes,12,rep,name=writers,proto3" json:"writers,omitempty"` // by member and id
+	Writers       []*WriterSnapshot      `protobuf:"bytes,12,rep,name=writers,proto3" json:"writers,omitempty"`                          // by member and id
+	LeadsKnown    int64                  `protobuf:"varint,20,opt,name=leads_known,json=leadsKnown,proto3" json:"leads_known,omitempty"` // the block time after which the topics' leads are complete
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +122,13 @@ func (x *StateSnapshot) GetWriters() []*WriterSnapshot {
 		return x.Writers
 	}
 	return nil
+}
+
+func (x *StateSnapshot) GetLeadsKnown() int64 {
+	if x != nil {
+		return x.LeadsKnown
+	}
+	return 0
 }
 
 // WriterSnapshot is one writer of numbered runs. Its three lists go together, by topic and lane.
@@ -951,6 +959,7 @@ type TopicSnapshot struct {
 	Ends          []uint64               `protobuf:"varint,2,rep,packed,name=ends,proto3" json:"ends,omitempty"`
 	Chains        []byte                 `protobuf:"bytes,3,opt,name=chains,proto3" json:"chains,omitempty"` // 32 bytes each
 	Splits        []*Split               `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"` // oldest first
+	Leads         []*Lead                `protobuf:"bytes,20,rep,name=leads,proto3" json:"leads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1018,13 @@ func (x *TopicSnapshot) GetChains() []byte {
 func (x *TopicSnapshot) GetSplits() []*Split {
 	if x != nil {
 		return x.Splits
+	}
+	return nil
+}
+
+func (x *TopicSnapshot) GetLeads() []*Lead {
+	if x != nil {
+		return x.Leads
 	}
 	return nil
 }
@@ -1839,7 +1855,7 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\btallylog\x1a\x0fretention.proto\x1a\vblock.proto\x1a\rcluster.proto\x1a\vgroup.proto\x1a\rrequest.proto\"\xfb\x02\n" +
+	"\x0esnapshot.proto\x12\btallylog\x1a\x0fretention.proto\x1a\vblock.proto\x1a\rcluster.proto\x1a\vgroup.proto\x1a\rrequest.proto\"\x9c\x03\n" +
 	"\rStateSnapshot\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x123\n" +
 	"\acontrol\x18\x02 \x01(\v2\x19.tallylog.ControlSnapshotR\acontrol\x12\x12\n" +
@@ -1848,7 +1864,9 @@ const file_snapshot_proto_rawDesc = "" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
 	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\x122\n" +
-	"\awriters\x18\f \x03(\v2\x18.tallylog.WriterSnapshotR\awriters\"\xb4\x01\n" +
+	"\awriters\x18\f \x03(\v2\x18.tallylog.WriterSnapshotR\awriters\x12\x1f\n" +
+	"\vleads_known\x18\x14 \x01(\x03R\n" +
+	"leadsKnown\"\xb4\x01\n" +
 	"\x0eWriterSnapshot\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -1929,12 +1947,13 @@ const file_snapshot_proto_rawDesc = "" +
 	"\fUsedRequests\x12\x16\n" +
 	"\x06second\x18\x01 \x01(\x03R\x06second\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x10\n" +
-	"\x03ids\x18\x03 \x01(\fR\x03ids\"|\n" +
+	"\x03ids\x18\x03 \x01(\fR\x03ids\"\xa2\x01\n" +
 	"\rTopicSnapshot\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x04R\x04ends\x12\x16\n" +
 	"\x06chains\x18\x03 \x01(\fR\x06chains\x12'\n" +
-	"\x06splits\x18\b \x03(\v2\x0f.tallylog.SplitR\x06splits\"\x9b\x01\n" +
+	"\x06splits\x18\b \x03(\v2\x0f.tallylog.SplitR\x06splits\x12$\n" +
+	"\x05leads\x18\x14 \x03(\v2\x0e.tallylog.LeadR\x05leads\"\x9b\x01\n" +
 	"\x11ProducersSnapshot\x12!\n" +
 	"\flast_session\x18\x01 \x01(\x04R\vlastSession\x125\n" +
 	"\bsessions\x18\x02 \x03(\v2\x19.tallylog.SessionSnapshotR\bsessions\x12,\n" +
@@ -2062,10 +2081,11 @@ var file_snapshot_proto_goTypes = []any{
 	(Room)(0),                 // 25: tallylog.Room
 	(*CertifiedPeer)(nil),     // 26: tallylog.CertifiedPeer
 	(*Split)(nil),             // 27: tallylog.Split
-	(*Refusal)(nil),           // 28: tallylog.Refusal
-	(*ExtractSeal)(nil),       // 29: tallylog.ExtractSeal
-	(RetentionLimit)(0),       // 30: tallylog.RetentionLimit
-	(*ArchiveStanding)(nil),   // 31: tallylog.ArchiveStanding
+	(*Lead)(nil),              // 28: tallylog.Lead
+	(*Refusal)(nil),           // 29: tallylog.Refusal
+	(*ExtractSeal)(nil),       // 30: tallylog.ExtractSeal
+	(RetentionLimit)(0),       // 31: tallylog.RetentionLimit
+	(*ArchiveStanding)(nil),   // 32: tallylog.ArchiveStanding
 }
 var file_snapshot_proto_depIdxs = []int32{
 	2,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
@@ -2091,29 +2111,30 @@ var file_snapshot_proto_depIdxs = []int32{
 	6,  // 20: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
 	26, // 21: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
 	27, // 22: tallylog.TopicSnapshot.splits:type_name -> tallylog.Split
-	11, // 23: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
-	12, // 24: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	26, // 25: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	28, // 26: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
-	14, // 27: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
-	14, // 28: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
-	14, // 29: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	15, // 30: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
-	14, // 31: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
-	17, // 32: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	14, // 33: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
-	14, // 34: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
-	29, // 35: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
-	30, // 36: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
-	14, // 37: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
-	31, // 38: tallylog.TopicHistory.archives:type_name -> tallylog.ArchiveStanding
-	14, // 39: tallylog.TopicHistory.arrivals:type_name -> tallylog.RetentionMark
-	16, // 40: tallylog.TopicHistory.dues:type_name -> tallylog.Dues
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	28, // 23: tallylog.TopicSnapshot.leads:type_name -> tallylog.Lead
+	11, // 24: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
+	12, // 25: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
+	26, // 26: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	29, // 27: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	14, // 28: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
+	14, // 29: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
+	14, // 30: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
+	15, // 31: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
+	14, // 32: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
+	17, // 33: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	14, // 34: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
+	14, // 35: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
+	30, // 36: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
+	31, // 37: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
+	14, // 38: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
+	32, // 39: tallylog.TopicHistory.archives:type_name -> tallylog.ArchiveStanding
+	14, // 40: tallylog.TopicHistory.arrivals:type_name -> tallylog.RetentionMark
+	16, // 41: tallylog.TopicHistory.dues:type_name -> tallylog.Dues
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }

@@ -51,3 +51,49 @@ func TestIdleConnectionsDoNotMakeSmallDebtsDear(t *testing.T) {
 		t.Errorf("spending %d took %d calls of Hold", spent, holds)
 	}
 }
+
+// wakingConn joins a list whenever it is let go.
+type wakingConn struct {
+	transport.Conn
+	handler transport.Handler
+	frames  int
+	woken   *[]*wakingConn
+}
+
+func (c *wakingConn) Hold(held bool) {
+	if !held {
+		*c.woken = append(*c.woken, c)
+	}
+}
+
+// A server reads only so many frames at once, from the connections that wake first.
+func TestAValveThatKeepsFillingReadsEveryConnectionInTurn(t *testing.T) {
+	const crowd, atOnce, rounds = 300, 128, 5
+	valve := fair.NewValve(simhost.New(1).Machine("m").Start(nil, nil).Loop)
+	valve.SetFull(true)
+	var woken []*wakingConn
+	conns := make([]*wakingConn, crowd+1)
+	for i := range conns {
+		c := &wakingConn{woken: &woken}
+		c.handler = valve.Handle(c, func(frames, _ int) { c.frames += frames },
+			transport.Handler{Receive: func(transport.Frame) (func(), error) { return nil, nil }})
+		conns[i] = c
+	}
+	conns[0].handler.Closed(nil)
+	for range crowd*rounds/atOnce + 1 {
+		woken = nil
+		if valve.SetFull(false); len(woken) != crowd {
+			t.Fatalf("%d connections were let go", len(woken))
+		}
+		for _, c := range woken[:atOnce] {
+			step, _ := c.handler.Receive(transport.Frame{})
+			step()
+		}
+		valve.SetFull(true)
+	}
+	for i, c := range conns[1:] {
+		if c.frames < rounds {
+			t.Fatalf("connection %d had %d turns in %d rounds", i+1, c.frames, rounds)
+		}
+	}
+}

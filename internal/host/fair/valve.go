@@ -2,6 +2,7 @@
 package fair
 
 import (
+	"container/list"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const holdPerConn = 10 * time.Microsecond
 type Valve struct {
 	loop  loop.Loop
 	conns []transport.Conn
+	// line has them again, with the one that was last read at the back. The valve may close again before all have been read.
+	line  list.List
 	full  bool
 	debt  loop.Timer // nil when nothing is owed
 	until time.Time
@@ -31,14 +34,23 @@ type Valve struct {
 func NewValve(l loop.Loop) *Valve { return &Valve{loop: l} }
 
 // Add puts a connection under the valve.
-func (v *Valve) Add(c transport.Conn) {
+func (v *Valve) Add(c transport.Conn) { v.add(c) }
+
+func (v *Valve) add(c transport.Conn) (place *list.Element) {
 	v.conns = append(v.conns, c)
 	c.Hold(v.held)
+	return v.line.PushBack(c)
 }
 
 // Remove forgets a connection.
 func (v *Valve) Remove(c transport.Conn) {
 	v.conns = slices.DeleteFunc(v.conns, func(other transport.Conn) bool { return other == c })
+	for place := v.line.Front(); place != nil; place = place.Next() {
+		if place.Value == c {
+			v.line.Remove(place)
+			return
+		}
+	}
 }
 
 // Conns returns the connections, oldest first. The caller must not keep or change them.
@@ -78,8 +90,8 @@ func (v *Valve) Charge(allowance *rate.Limiter, cost int) {
 func (v *Valve) update() {
 	if held := v.full || v.debt != nil; held != v.held {
 		v.held = held
-		for _, c := range v.conns {
-			c.Hold(held)
+		for place := v.line.Front(); place != nil; place = place.Next() {
+			place.Value.(transport.Conn).Hold(held)
 		}
 	}
 }
@@ -90,13 +102,14 @@ func (v *Valve) update() {
 func (v *Valve) Handle(c transport.Conn, charge func(frames, bytes int), h transport.Handler) transport.Handler {
 	var frames, bytes atomic.Int64
 	settle := func() { charge(int(frames.Swap(0)), int(bytes.Swap(0))) }
-	v.Add(c)
+	place := v.add(c)
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
 			frames.Add(1)
 			bytes.Add(int64(len(f.Head) + len(f.Body)))
 			step, err := h.Receive(f)
 			return func() {
+				v.line.MoveToBack(place)
 				if settle(); step != nil {
 					step()
 				}

@@ -69,6 +69,24 @@ func TestAWarmHeapIsInMemoryAndIsNotMultipliedOnceItFills(t *testing.T) {
 	runtime.KeepAlive(kept)
 }
 
+func TestAHeapOfPointersGetsMoreRoomForGarbageAndGivesItBack(t *testing.T) {
+	const pointers = floor / 2
+	if usableMemory() < 8*roomPerScanned*pointers || os.Getenv("GOGC") != "" {
+		t.Skip("this machine has no such room")
+	}
+	awaitRoom := func(enough func(room uint64) bool) {
+		for runtime.GC(); !enough(metric("/gc/heap/goal:bytes") - metric("/gc/heap/live:bytes")); runtime.GC() {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	Floor()
+	go KeepWarm(t.Context(), floor)
+	kept := make([]*byte, pointers/8)
+	awaitRoom(func(room uint64) bool { return room > roomPerScanned*pointers*3/4 })
+	runtime.KeepAlive(kept)
+	awaitRoom(func(room uint64) bool { return room < 2*floor })
+}
+
 func TestAHeapThatIsPastItsWarmSizeGetsNoGarbage(t *testing.T) {
 	const allocated = "/gc/heap/allocs:bytes"
 	kept := make([]byte, 3*floor)

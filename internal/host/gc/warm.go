@@ -3,8 +3,10 @@ package gc
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,29 +17,56 @@ const (
 	RelayHeap  = floor
 )
 
+// A collection costs by the bytes that may hold pointers, as thousands of connections do. So the heap
+// has room for so many times that in garbage. See journal/decisions/room-in-the-voter.md.
+const roomPerScanned = 8
+
 // KeepWarm has a heap of a size in memory before any load needs it, until ctx ends. The first touch of a virtual machine's
 // memory can take 2 ms a megabyte, which held up a new load for seconds. See journal/decisions/load-steps.md.
+// One that is dear to collect grows, up to a quarter of the memory.
 func KeepWarm(ctx context.Context, size uint64) {
-	size = min(size, usableMemory()/8, uint64(debug.SetMemoryLimit(-1))/8)
-	if size < floor || os.Getenv("GOGC") != "" {
+	memory := min(usableMemory(), uint64(debug.SetMemoryLimit(-1)))
+	least := min(size, memory/8)
+	if size = least; size < floor || os.Getenv("GOGC") != "" {
 		return
 	}
 	defer debug.SetGCPercent(100)
 	var collected time.Time
+	var scanned atomic.Uint64
+	noteScans(ctx, &scanned)
 	for percent, seen, tick := 100, metric(cycles), time.Tick(time.Second/2); ctx.Err() == nil; <-tick {
+		live, was := max(metric("/gc/heap/live:bytes"), floor), size
+		size = resized(size, max(least, min(live-floor+roomPerScanned*scanned.Load(), memory/4)))
 		// It goes in steps, since each change stops all goroutines.
-		if want := max(25*int(4*(size+floor)/max(metric("/gc/heap/live:bytes"), floor))-100, 100); want != percent {
+		if want := max(25*int(4*(size+floor)/live)-100, 100); want != percent {
 			percent = want
 			debug.SetGCPercent(percent)
 		}
 		// Go collects an idle heap after two minutes, and then gives back all that was not in use.
-		if time.Since(collected) > time.Minute {
+		if size > was || time.Since(collected) > time.Minute {
 			fill(size + floor)
 		}
 		if now := metric(cycles); now != seen {
 			seen, collected = now, time.Now()
 		}
 	}
+}
+
+// noteScans reads what a collection has scanned as soon as each is over, since the figure then grows with new garbage.
+func noteScans(ctx context.Context, into *atomic.Uint64) {
+	runtime.AddCleanup(new(*byte), func(into *atomic.Uint64) {
+		if into.Store(metric("/gc/scan/total:bytes")); ctx.Err() == nil {
+			noteScans(ctx, into)
+		}
+	}, into)
+}
+
+// resized follows a need only when that is far off, since growing costs a collection.
+func resized(size, need uint64) uint64 {
+	if need > size*5/4 || need < size*2/3 {
+		return need
+	}
+	return size
 }
 
 const cycles = "/gc/cycles/total:gc-cycles"

@@ -63,10 +63,10 @@ func inStep(l Loop, period time.Duration, tick func()) Timer {
 	if !ok {
 		return l.After(period, tick)
 	}
-	age := time.Since(s.began)
+	age := s.age()
 	late := age % period
 	if late <= period/8 {
-		return s.atAge(age-late+period, tick)
+		return s.afterFrom(age, period-late, tick)
 	}
 	return s.After(period+min(period-late, period/8), tick)
 }

@@ -20,15 +20,14 @@ type System struct {
 	stopped  atomic.Bool
 	running  sync.WaitGroup // one until Stop, one for the driver, and one for each call of Go
 	crew     crew
-	resume   func()                           // drives it for as long as it has work
-	choresAt atomic.Int64                     // the age of the loop at which its chores are overdue, or zero if it has none
-	shared   map[time.Duration][]*systemTimer // by the age at which they fire
+	resume   func()       // drives it for as long as it has work
+	choresAt atomic.Int64 // the age of the loop at which its chores are overdue, or zero if it has none
 
 	mu           sync.Mutex
 	driven       bool // a goroutine is running its functions, or is about to
 	queue, spare []func()
-	lazy         bool // lazyTimer is set, for what was posted lazily
-	lazyTimer    *time.Timer
+	soon, later  schedule
+	lazy         *systemTimer // nil unless what was posted lazily waits for it
 	chores       *chores
 	forks        []*System
 }
@@ -39,10 +38,9 @@ func New() *System { return newSystem(&measure.Set{}) }
 func newSystem(measures *measure.Set) *System {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // documented never to fail
-	s := &System{began: time.Now(), rand: rand.New(rand.NewChaCha8(seed)), measures: measures, shared: map[time.Duration][]*systemTimer{}}
+	s := &System{began: time.Now(), rand: rand.New(rand.NewChaCha8(seed)), measures: measures}
+	s.soon, s.later = schedule{loop: s, newBell: newSoonBell, ringsAt: never}, schedule{loop: s, newBell: newGoBell, ringsAt: never}
 	s.resume = func() { s.drive(false) }
-	s.lazyTimer = time.AfterFunc(lazyWait, func() { s.Post(func() {}) })
-	s.lazyTimer.Stop()
 	s.running.Add(1)
 	return s
 }
@@ -96,27 +94,19 @@ func (s *System) Post(f func()) {
 	}
 }
 
-// After implements Loop.
-func (s *System) After(d time.Duration, f func()) Timer {
-	t := &systemTimer{f: f}
-	t.timer = time.AfterFunc(d, func() { s.Post(t.fire) })
-	return t
-}
+// age is the time since the loop, or the one that it is a fork of, began.
+func (s *System) age() time.Duration { return time.Since(s.began) }
 
-// atAge is After for the loop itself to call. Calls for one instant share a timer, since each that fires starts a goroutine.
-func (s *System) atAge(age time.Duration, f func()) Timer {
-	if s.shared[age] == nil {
-		s.After(age-time.Since(s.began), func() {
-			due := s.shared[age]
-			delete(s.shared, age)
-			for _, t := range due {
-				s.enqueue(t.fire)
-			}
-		})
+// After implements Loop.
+func (s *System) After(d time.Duration, f func()) Timer { return s.afterFrom(s.age(), d, f) }
+
+func (s *System) afterFrom(age, d time.Duration, f func()) Timer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if d <= soon {
+		return s.soon.add(age+max(d, 0), f)
 	}
-	t := &systemTimer{f: f}
-	s.shared[age] = append(s.shared[age], t)
-	return t
+	return s.later.add(age+min(d, never/2), f)
 }
 
 // Go implements Loop.
@@ -165,10 +155,13 @@ func (s *System) Fork() Loop {
 // Stop implements Loop.
 func (s *System) Stop() {
 	s.mu.Lock()
-	if !s.stopped.Swap(true) {
-		defer s.running.Done()
-	}
+	first := !s.stopped.Swap(true)
 	s.mu.Unlock()
+	if first {
+		defer s.running.Done()
+		s.soon.close()
+		s.later.close()
+	}
 	s.crew.dismiss()
 	for _, fork := range s.children() {
 		fork.Stop()
@@ -187,21 +180,4 @@ func (s *System) children() []*System {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.forks
-}
-
-type systemTimer struct {
-	timer *time.Timer // nil if it shares one
-	f     func()      // nil once stopped, since the call may be queued by then
-}
-
-func (t *systemTimer) fire() {
-	if t.f != nil {
-		t.f()
-	}
-}
-
-func (t *systemTimer) Stop() {
-	if t.f = nil; t.timer != nil {
-		t.timer.Stop()
-	}
 }

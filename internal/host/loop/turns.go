@@ -54,9 +54,9 @@ func (s *System) drive(guest bool) {
 			s.crew.run(s.resume)
 			break
 		}
-		if s.lazy {
-			s.lazy = false
-			s.lazyTimer.Stop()
+		if s.lazy != nil {
+			s.soon.remove(s.lazy)
+			s.lazy = nil
 		}
 		batch := s.queue
 		s.queue = s.spare[:0]
@@ -64,7 +64,10 @@ func (s *System) drive(guest bool) {
 		s.turn(batch)
 		s.mu.Lock()
 		s.spare = batch
+		s.soon.queueDue() // in a busy process, the poller may be long in hearing the bell
 	}
+	s.soon.settle()
+	s.later.settle()
 	left := s.takeChores()
 	s.mu.Unlock()
 	if left != nil {
@@ -78,7 +81,7 @@ func (s *System) turn(batch []func()) {
 		if s.stopped.Load() {
 			break
 		}
-		if due := s.choresAt.Load(); due != 0 && int64(time.Since(s.began)) > due {
+		if due := s.choresAt.Load(); due != 0 && int64(s.age()) > due {
 			s.mu.Lock()
 			s.shedChores()
 			s.mu.Unlock()
@@ -104,9 +107,8 @@ func PostLazily(l Loop, f func()) {
 	if s.stopped.Load() {
 		return
 	}
-	if s.queue = append(s.queue, f); !s.driven && !s.lazy {
-		s.lazy = true
-		s.lazyTimer.Reset(lazyWait)
+	if s.queue = append(s.queue, f); !s.driven && s.lazy == nil {
+		s.lazy = s.soon.add(s.age()+lazyWait, nil)
 	}
 }
 
@@ -127,7 +129,7 @@ func NewGuest(l Loop) *Guest {
 // Post is Loop.Post, but f may not run until Drive, which the caller must call before it waits for anything.
 func (g *Guest) Post(f func()) {
 	if s := g.system; s != nil {
-		age := time.Since(s.began)
+		age := s.age()
 		if g.due == 0 {
 			g.due = age + brief
 		}
@@ -176,7 +178,7 @@ func Chore(l Loop, f func()) {
 	defer s.mu.Unlock()
 	if s.chores == nil {
 		s.chores = choreLists.Get().(*chores)
-		s.choresAt.Store(int64(time.Since(s.began) + brief))
+		s.choresAt.Store(int64(s.age() + brief))
 	}
 	if *s.chores = append(*s.chores, f); len(*s.chores) == maxChores || s.stopped.Load() {
 		s.shedChores()

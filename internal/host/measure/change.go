@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"context"
 	"log/slog"
 	"time"
 
@@ -22,6 +23,7 @@ const (
 	AddedSource   Action = "the consumer added a source"
 	DroppedSource Action = "the consumer dropped a source"
 	Rejoined      Action = "the worker is joining its group again"
+	Stalled       Action = "a lane of the worker has stalled"
 	MovedStream   Action = "the voter is moving a stream to another store"
 )
 
@@ -37,7 +39,7 @@ type changeLog struct {
 	lines           *rate.Limiter
 }
 
-// LogTo has changes logged at the level Info. Until then they are only counted.
+// LogTo has changes logged at the level Info, and stalls at Warn. Until then they are only counted.
 func (s *Set) LogTo(log *slog.Logger) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -54,7 +56,11 @@ func (s *Set) Changed(now time.Time, action Action, reason string, details ...an
 	if unlogged > 0 {
 		details = append(details, "unlogged", unlogged)
 	}
-	log.With("reason", reason).Info(string(action), details...)
+	level := slog.LevelInfo
+	if action == Stalled {
+		level = slog.LevelWarn
+	}
+	log.With("reason", reason).Log(context.Background(), level, string(action), details...)
 }
 
 // count returns a logger if the change is to have a line.

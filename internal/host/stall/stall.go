@@ -29,8 +29,9 @@ const (
 	slowAt, mostLost  = 2 * longest, 3 * longest
 	// One part in forgiven of all time may be lost.
 	forgiven = 40
-	// Strain goes by the last strainProbes, each of which counts for at most longestLag. It is Slow at a mean of slowLag.
-	strainProbes, longestLag, slowLag = 30, 40 * time.Millisecond, 3 * time.Millisecond
+	// Strain goes by the last strainProbes, each of which counts for at most longestLag. It is Slow at a mean of slowLag,
+	// from which stores on crowded hosts were seen to hold their members up. An idle process shows half of that.
+	strainProbes, longestLag, slowLag = 30, 40 * time.Millisecond, 1200 * time.Microsecond
 )
 
 // Meter adds up how late a loop's timers have been. It belongs to that loop.

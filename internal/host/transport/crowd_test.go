@@ -117,15 +117,12 @@ func TestWorkersGetThroughACrowdOfProducersAfterAnOutage(t *testing.T) {
 }
 
 func TestAMembersConnectionsAreCountedAcrossChannels(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it makes thousands of handshakes")
-	}
-	const most = transport.DefaultConns / 4 // of a broker
+	const bound, most = 16 << 20, 224 // at 64 KiB each, with an eighth left for frames
 	synctest.Test(t, func(t *testing.T) {
 		keys, listener := identitytest.New(4, 1), &pipes{accepted: make(chan net.Conn), closed: make(chan struct{})}
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		listener.up.Store(true)
-		server := transport.NewTLS(transport.TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(0, identity.Broker).Current, Listener: listener, Limit: plenty})
+		server := transport.NewTLS(transport.TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(0, identity.Broker).Current, Listener: listener, Limit: plenty, MemberBytes: bound})
 		caller := transport.NewTLS(transport.TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(1, identity.Broker).Current, Dial: listener.dialFrom("127.0.0.1")})
 		t.Cleanup(server.Close)
 		t.Cleanup(caller.Close)

@@ -1,9 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +23,8 @@ const (
 	stalledAfter = 2 * time.Second
 	// A stranger also answers for one in hostsPerSite of its site's places, since a site has thousands of networks.
 	hostsPerSite = 16
+	// Any other errand is sure of so many times the places that the ordinary one is.
+	ordinaryWeight = 4
 )
 
 // errand is what a caller says that it has come for. Agreement and workers have deadlines,
@@ -34,21 +36,46 @@ const (
 	ordinary
 	work // a worker's requests and events
 	heartbeats
+	upkeep // a server's dial on any channel but the next one's
 	agreement
+	proving // it has had its first turn
+	errands
 )
 
 // workProtocol follows a channel's name in the hello of a process that has a worker, since producers
 // dial some of the same channels. Like the name, it needs no proof: it moves a caller only among its own host's lines.
 const workProtocol = "tallylog/work/1"
 
-func (ch Channel) errand(works bool) errand {
+// serverProtocol does the same for a server, since relays and voters dial clients' channels too.
+const serverProtocol = "tallylog/server/1"
+
+// newcomerProtocol follows a channel's name in the hello of a dial that can wait.
+const newcomerProtocol = "tallylog/new/1"
+
+func (e errand) rank(newcomer bool) rank {
+	switch {
+	case newcomer:
+		return arriving
+	case e == ordinary:
+		return returning
+	case e >= upkeep:
+		return serving
+	}
+	return working
+}
+
+// errand goes by the channel, and by the other protocols in a hello.
+func (ch Channel) errand(protocols ...string) errand {
 	switch ch.Callers {
 	case identity.Broker:
 		return agreement
 	case identity.Worker:
 		return heartbeats
 	}
-	if works && ch.Callers.Has(identity.Worker) {
+	if slices.Contains(protocols, serverProtocol) {
+		return upkeep
+	}
+	if slices.Contains(protocols, workProtocol) && ch.Callers.Has(identity.Worker) {
 		return work
 	}
 	return ordinary
@@ -76,15 +103,21 @@ type handshakeQueue struct {
 	sites           map[netip.Prefix]int // how many of those each has
 	rates           *simplelru.LRU[line, *rate.Limiter]
 	known           *simplelru.LRU[string, struct{}] // hosts
-	turns           turns
 	limit           func() Descriptors
+	// Rates go by host, so an outsider with many addresses would take all turns if it had the same ones.
+	strangersTurns, knownTurns *turns
+	// Known hosts' servers and workers have their own. Under a crowd, a turn goes mostly on waiting for this queue and for a processor.
+	urgentTurns *turns
 }
 
 func newHandshakeQueue() *handshakeQueue {
 	// These fail only for a size below 1.
 	rates, _ := simplelru.NewLRU[line, *rate.Limiter](rememberedHosts, nil)
 	known, _ := simplelru.NewLRU[string, struct{}](rememberedHosts, nil)
-	return &handshakeQueue{waiting: map[line][]arrival{}, sites: map[netip.Prefix]int{}, rates: rates, known: known, turns: newTurns(), limit: noLimit}
+	return &handshakeQueue{
+		waiting: map[line][]arrival{}, sites: map[netip.Prefix]int{}, rates: rates, known: known, limit: noLimit,
+		strangersTurns: newTurns(), knownTurns: newTurns(), urgentTurns: turnsFor(urgentAtOnce),
+	}
 }
 
 func handshakesWithin(limit func() Descriptors) *handshakeQueue {
@@ -125,7 +158,7 @@ func (l *handshakeQueue) enter(s *socket, e errand) (delay time.Duration, leave 
 	if stranger {
 		at.host = linkOf(at.host)
 	}
-	if e != unheard {
+	if e != unheard && e != proving {
 		limiter, ok := l.rates.Get(at)
 		if !ok {
 			limiter = rate.NewLimiter(handshakesPerSecond, handshakesPerSecond)
@@ -167,6 +200,7 @@ func (l *handshakeQueue) knows(s *socket) bool {
 // evict drops a socket of the line that has held most places for longest, so that callers who never finish cannot keep
 // others out. Strangers and known hosts are each sure of half the places, so an outsider with many addresses cannot crowd
 // out the latter. Sockets with a hello and without share each half in the same way, so silent ones cannot crowd out a handshake.
+// The errands of those with a hello share their part likewise, so a crowd of producers puts out no server or worker.
 // It spares the oldest until that has stalled, or a busy host would finish none.
 func (l *handshakeQueue) evict(places int) {
 	type crowd struct {
@@ -174,25 +208,26 @@ func (l *handshakeQueue) evict(places int) {
 		heaviest line
 		weight   time.Duration
 	}
-	var silent, heard crowd
+	var crowds [errands]crowd
+	heard := 0
 	now, strangers := time.Now(), l.strangers > places/2
 	for at, sockets := range l.waiting {
 		if at.stranger != strangers {
 			continue
 		}
-		c := &heard
-		if at.errand == unheard {
-			c = &silent
+		c := &crowds[at.errand]
+		if c.sockets += len(sockets); at.errand != unheard {
+			heard += len(sockets)
 		}
-		c.sockets += len(sockets)
 		held := len(sockets) + l.sites[at.site]/hostsPerSite
 		if weight := time.Duration(held) * max(now.Sub(sockets[0].at), 1); weight > c.weight {
 			c.heaviest, c.weight = at, weight
 		}
 	}
-	most := heard.heaviest
-	if silent.sockets >= heard.sockets {
-		most = silent.heaviest
+	most := crowds[unheard].heaviest
+	if crowds[unheard].sockets < heard {
+		crowds[ordinary].sockets *= ordinaryWeight
+		most = slices.MaxFunc(crowds[ordinary:], func(a, b crowd) int { return cmp.Compare(a.sockets, b.sockets) }).heaviest
 	}
 	sockets := l.waiting[most]
 	evicted := sockets[0]
@@ -200,6 +235,9 @@ func (l *handshakeQueue) evict(places int) {
 		evicted = sockets[len(sockets)-1]
 	}
 	l.remove(most, evicted.socket)
+	if _, overTCP := evicted.Conn.(tcpConn); overTCP { // so its first write cannot wait
+		evicted.sayBusy()
+	}
 	evicted.close()
 }
 
@@ -221,54 +259,4 @@ func (l *handshakeQueue) count(at line, sockets int) {
 			delete(l.sites, at.site)
 		}
 	}
-}
-
-// turns lets strangers' handshakes compute on at most half the processors. Rates go by
-// host, so an outsider with many addresses would otherwise take them from the votes.
-type turns chan struct{}
-
-func newTurns() turns { return make(turns, max(1, runtime.GOMAXPROCS(0)/2)) }
-
-// turnTaker is a caller's socket as TLS sees it. It never keeps its turn while it waits for the caller.
-type turnTaker struct {
-	*socket
-	queue *handshakeQueue // set only from the hello to the end of the handshake
-	held  bool
-}
-
-// take fails for a caller that was evicted meanwhile, which is not worth a signature.
-func (t *turnTaker) take() error {
-	if t.queue == nil {
-		return nil
-	}
-	if t.held = !t.queue.knows(t.socket); t.held {
-		t.queue.turns <- struct{}{}
-	}
-	return t.SetReadDeadline(time.Time{})
-}
-
-func (t *turnTaker) yield() {
-	if t.held {
-		t.held = false
-		<-t.queue.turns
-	}
-}
-
-// end must come before a second goroutine uses the socket.
-func (t *turnTaker) end() {
-	t.yield()
-	t.queue = nil
-}
-
-func (t *turnTaker) Read(p []byte) (int, error)  { return t.outOfTurn(t.socket.Read, p) }
-func (t *turnTaker) Write(p []byte) (int, error) { return t.outOfTurn(t.socket.Write, p) }
-
-// outOfTurn takes a turn again even after a write, since TLS may have read the caller's next message already.
-func (t *turnTaker) outOfTurn(move func([]byte) (int, error), p []byte) (int, error) {
-	t.yield()
-	n, err := move(p)
-	if err == nil {
-		err = t.take()
-	}
-	return n, err
 }

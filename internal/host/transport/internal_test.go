@@ -98,10 +98,13 @@ func TestHostPastItsHandshakeRateWaitsAndIsThenTurnedAway(t *testing.T) {
 }
 
 func TestMemberPastItsQueueBoundLosesOnlyItsFullestConnections(t *testing.T) {
-	a := newAccount(Limits{})
-	a.conns.Store(100)
-	a.queued.Store(maxMemberQueue + 1)
-	if !a.overdrawn(maxMemberQueue/50) || a.overdrawn(maxMemberQueue/200) {
+	h := new(holding)
+	h.bound.Store(memberBytes)
+	p := &h.purses[clientsPurse]
+	p.holding = h
+	p.conns.Store(100)
+	p.queued.Store(memberBytes + 1)
+	if !p.overdrawn(memberBytes/50) || p.overdrawn(memberBytes/200) {
 		t.Error("the wrong connection would be closed")
 	}
 }

@@ -20,6 +20,8 @@ const (
 	maxBackoff   = 250 * time.Millisecond
 	// A server that is full says so only after a handshake, and a crowd's would take half its processors.
 	fullBackoff = 8 * time.Second
+	// One that is busy says so sooner. A newcomer then stays away for between these.
+	firstBusyBackoff, busyBackoff = 500 * time.Millisecond, 4 * time.Second
 	// A connection that lasted this long was no failure, so the back-off starts anew.
 	settledAfter = time.Second
 	// An open link looks this often whether its server has moved.
@@ -98,6 +100,11 @@ func (k *Link) Address() string { return k.choice.current.Address }
 
 // Err returns why the link is down. It is nil while the link is up, and during the first dial.
 func (k *Link) Err() error { return k.err }
+
+// InLine reports whether the link is down only because its turn has yet to come: it is in its first dial, or its server has no room.
+func (k *Link) InLine() bool {
+	return k.conn == nil && !k.closed && (k.err == nil || errors.Is(k.err, ErrBusy) || isFull(k.err))
+}
 
 // Close ends the link for good. If it was up, the handler's Closed still runs.
 func (k *Link) Close() {
@@ -183,7 +190,7 @@ func (k *Link) opened(c Conn) Handler {
 	if k.closed {
 		return turnAway(c)
 	}
-	k.conn, k.err = c, nil
+	k.conn, k.err, k.channel.Newcomers = c, nil, false
 	k.opens++
 	since, opens := k.loop.Now(), k.opens
 	retarget := loop.Every(k.loop, retargetEvery, func() {
@@ -258,12 +265,18 @@ func (k *Link) down(err error) {
 	}
 	k.choice.pass()
 	most := maxBackoff
-	if errors.Is(err, Refusal{Reason: errNoDescriptors.Error()}) || errors.Is(err, Refusal{Reason: errNoMemory.Error()}) {
+	if isFull(err) {
 		most = fullBackoff
+	} else if errors.Is(err, ErrBusy) && k.channel.Newcomers || errors.As(err, new(canWait)) {
+		k.backoff, most = max(k.backoff, firstBusyBackoff), busyBackoff
 	}
 	half := min(k.backoff, most) / 2
 	k.retry = k.loop.After(half+time.Duration(k.loop.Rand().Int64N(int64(half))), k.dial)
 	k.backoff = loop.Backoff(k.backoff, firstBackoff, most)
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, Refusal{Reason: errNoDescriptors.Error()}) || errors.Is(err, Refusal{Reason: errNoMemory.Error()})
 }
 
 // choice is the server that a link uses. Each link ranks the servers in an order of its

@@ -16,6 +16,9 @@ const (
 	ConnectTimeout = time.Second
 	// HandshakeTimeout is how long either end then waits for the other process.
 	HandshakeTimeout = 5 * time.Second
+	// LongestTurnWait is how long a server keeps a caller waiting for a processor, before it says that it is busy.
+	// So it spends nothing on one that will give up.
+	LongestTurnWait = 3 * time.Second
 	// DeadAfter is how long a peer may take none of the bytes that wait for it, or
 	// its machine may be out of reach, before the connection is closed.
 	DeadAfter = 3 * time.Second
@@ -28,6 +31,7 @@ var (
 	ErrClosed    = errors.New("connection closed by this end")
 	ErrTooLarge  = errors.New("frame is over the channel's limit")
 	ErrQueueFull = errors.New("peer reads too slowly")
+	ErrBusy      = errors.New("the server is busy with other callers' handshakes")
 	ErrDenied    = errors.New("not admitted")
 	// ErrUnwelcome is the ErrDenied of a caller whose own certificate was refused.
 	ErrUnwelcome = fmt.Errorf("%w with this certificate", ErrDenied)

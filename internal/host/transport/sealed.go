@@ -45,6 +45,7 @@ func (s *socket) gather(size int) bool {
 	if size > recordSize && s.lender.writeBuffers.TryAcquire(1) {
 		b.large = largeBuffers.Get().(*[socketBuffer]byte)
 		buffer = b.large[:0]
+		s.hold(socketBuffer)
 	} else {
 		b.small = smallBuffers.Get().(*[recordSize + sealRoom]byte)
 		buffer = b.small[:0]
@@ -60,6 +61,7 @@ func (s *socket) scatter() {
 	if b.moveTo(nil); b.large != nil {
 		largeBuffers.Put(b.large)
 		s.lender.writeBuffers.Release(1)
+		s.hold(-socketBuffer)
 	} else {
 		smallBuffers.Put(b.small)
 	}

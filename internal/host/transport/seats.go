@@ -9,8 +9,8 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// party is the callers whose connections are counted together on all channels, since TLS keeps
-// some tens of KiB for each. A member's clients cannot use up those of its admins or its broker.
+// party is the callers whose connections are counted together on all channels, and share a purse.
+// A member's clients cannot use up those of its admins or its broker.
 type party struct {
 	Account
 	broker      bool
@@ -21,18 +21,10 @@ func (ch Channel) partyOf(peer identity.Peer) party {
 	return party{Account: ch.AccountOf(peer), broker: peer.Roles.Has(identity.Broker)}
 }
 
-func (p party) checkConns(open int, allowance *wire.Allowance) error {
-	limit := 3 * DefaultConns // a worker has one each for requests, heartbeats and events
-	switch {
-	case p.participant:
-		limit = int(allowance.Connections)
-	case p.broker:
-		limit = DefaultConns / 4
-	case p.Admins:
-		limit = DefaultConns
-	}
-	if open >= limit {
-		return fmt.Errorf("a member's callers of this kind may have %d connections to this server", limit)
+// checkAllowance returns an error if a participant's party has all the connections that it was voted.
+func checkAllowance(open int, allowance *wire.Allowance) error {
+	if allowance != nil && open >= int(allowance.Connections) {
+		return fmt.Errorf("a member's callers of this kind may have %d connections to this server", allowance.Connections)
 	}
 	return nil
 }
@@ -46,7 +38,10 @@ func (p party) inCrowd() int {
 
 // fellows are a party's open connections on all channels, oldest first. Those of producers that
 // may just be waiting for news give way to the rest, since a worker that is cut off loses its lanes.
-type fellows struct{ needed, spare list.List }
+type fellows struct {
+	needed, spare list.List
+	purse         *purse
+}
 
 func (f *fellows) Len() int { return f.needed.Len() + f.spare.Len() }
 
@@ -111,7 +106,10 @@ func (t *TLS) place(c *tlsConn, s *service) (ousted *tlsConn, err error) {
 	party.participant = allowance != nil
 	own := s.reserves.OrNew(c.peer.Member, func() *reserve { return &reserve{newAccount(s.channel.Up), map[identity.PublicKey]*tlsConn{}} })
 	mayReserve := party.Admins && !party.participant && own.keys[key] == nil
-	takeReserve := func() { c.account, own.keys[key], t.seats[c] = own.account, c, func() { delete(own.keys, key) } }
+	takeReserve := func() {
+		c.account, own.keys[key] = own.account, c
+		t.takeSeat(c, &t.holdingOf(c.peer.Member).purses[reservesPurse], func() { delete(own.keys, key) })
+	}
 	if mayReserve && len(own.keys) < min(reservedKeys, cmp.Or(s.channel.Conns, DefaultConns)) {
 		ousted, _ = t.makeRoom(party, 0) // a reserve is small, so it can do without
 		takeReserve()
@@ -128,12 +126,12 @@ func (t *TLS) place(c *tlsConn, s *service) (ousted *tlsConn, err error) {
 		open += len(own.keys)
 	}
 	if t.callers[party] == nil {
-		t.callers[party] = new(fellows)
+		t.callers[party] = &fellows{purse: t.purseOf(party)}
 	}
 	others := t.callers[party]
 	peers := others.listFor(c, s.channel)
 	tooMany := s.channel.CheckConns(open)
-	if err = cmp.Or(tooMany, party.checkConns(others.Len(), allowance), t.checkMemory(others.Len())); err == nil {
+	if err = cmp.Or(tooMany, checkAllowance(others.Len(), allowance), t.checkMemory(others.purse)); err == nil {
 		ousted, err = t.makeRoom(party, others.Len()+1)
 	}
 	if err != nil && peers == &others.needed && others.spare.Len() > 0 && (tooMany == nil || others.firstToGo().account == c.account) {
@@ -148,12 +146,23 @@ func (t *TLS) place(c *tlsConn, s *service) (ousted *tlsConn, err error) {
 	if err == nil {
 		entry := peers.PushBack(c)
 		t.crowd += party.inCrowd()
-		t.seats[c] = func() {
+		t.takeSeat(c, others.purse, func() {
 			peers.Remove(entry)
 			t.crowd -= party.inCrowd()
-		}
+		})
 	}
 	return ousted, err
+}
+
+// takeSeat counts a caller in a purse, which may be nil, until it leaves. The caller holds the lock.
+func (t *TLS) takeSeat(c *tlsConn, p *purse, leave func()) {
+	if c.socket.purse, t.seats[c] = p, leave; p != nil {
+		p.conns.Add(1)
+		t.seats[c] = func() {
+			p.conns.Add(-1)
+			leave()
+		}
+	}
 }
 
 // makeRoom unseats a caller if descriptors are short: one of the party that has most, if that is over so many.

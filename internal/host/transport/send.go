@@ -52,7 +52,7 @@ func (c *tlsConn) enqueue(head []byte, body [][]byte) (first bool, err error) {
 	if c.ctx.Err() != nil {
 		return false, nil
 	}
-	if queued := c.Queued() + shape.head + shape.body; queued > c.out.Queue || c.account.overdrawn(queued) {
+	if queued := c.Queued() + shape.head + shape.body; queued > c.out.Queue || c.socket.purse.overdrawn(queued) {
 		return false, ErrQueueFull
 	}
 	c.count(shape.head + shape.body)
@@ -79,7 +79,9 @@ func (c *tlsConn) sendSign() {
 
 func (c *tlsConn) count(queued int) {
 	c.queued.Add(int64(queued))
-	c.account.queued.Add(int64(queued))
+	if p := c.socket.purse; p != nil {
+		p.queued.Add(int64(queued))
+	}
 }
 
 // write runs until nothing is left to write.

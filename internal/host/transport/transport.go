@@ -30,6 +30,8 @@ type Channel struct {
 	Appends bool
 	// Joins says that callers are joining a group. They are refused likewise, and then give up.
 	Joins bool
+	// Newcomers says that a link's first connection has no session behind it, so it can wait for those that have.
+	Newcomers bool
 	// AtStores says that a member's stores answer it, if the member lists any.
 	AtStores bool
 	// Attended has a link to a seat reach a candidate or leaver too. The caller must not count its word.
@@ -57,6 +59,8 @@ type Conn interface {
 	Send(head []byte, body ...[]byte)
 	// Queued is the number of bytes sent and not yet written.
 	Queued() int
+	// Unsent is Queued, and what the kernel has not yet put on the network. It may cost a system call.
+	Unsent() int
 	// Taken counts the bytes that the peer's machine has taken, even of a frame that is not yet whole.
 	// It may count framing, and bytes that have only left this process.
 	Taken() uint64

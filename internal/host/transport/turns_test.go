@@ -66,8 +66,12 @@ func TestAnOutsiderWithManyAddressesLeavesHalfTheProcessors(t *testing.T) {
 		if synctest.Wait(); busy.Load() > int64(half) {
 			t.Errorf("strangers have %d handshakes in their costly part, want at most %d", busy.Load(), half)
 		}
+		allowed := signingTime
+		if half == 1 {
+			allowed += time.Millisecond // the only turn pauses after its own signature. To wait for a stranger's would take ten times that
+		}
 		began, newcomer := time.Now(), dial("127.0.0.2", worker)
-		if err := <-dial("127.0.0.1", worker); err != nil || time.Since(began) > signingTime {
+		if err := <-dial("127.0.0.1", worker); err != nil || time.Since(began) > allowed {
 			t.Errorf("the known host waited %v: %v", time.Since(began), err)
 		}
 		if err := <-newcomer; err != nil {

@@ -39,7 +39,7 @@ type Claim struct {
 	Group string
 	// Left is how many events from the offset on all who may take the lane for their own may be given.
 	Left uint64
-	// Portion is how many records its owners may have in a whole answer.
+	// Portion is how many of the topic's records its owners may have in a whole answer.
 	Portion int
 
 	lane   int32
@@ -89,10 +89,10 @@ func (all Alike) Earliest(lane int32, start uint64) uint64 {
 // add takes an owner. There can be two, just as the lane moves from one to the other.
 func (claim *Claim) add(c ofTopic, l *tallylog.HeldLane) {
 	claim.owners, claim.Epochs = append(claim.owners, c), claim.Epochs+l.Epoch
-	if c.portion.most > 0 {
-		claim.Portion = min(claim.Portion, c.portion.most)
-	}
 	uncommitted := claim.offset >= l.Committed()
+	if uncommitted { // no commit would show how fast it goes over the others
+		claim.Portion = min(claim.Portion, (c.portion.most-1)/len(c.Topics)+1)
+	}
 	claim.Group, claim.Uncommitted, claim.Behind = c.GroupName, claim.Uncommitted || uncommitted, claim.Behind || !uncommitted
 	switch start := l.Start(); {
 	case start > claim.offset && uncommitted:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 const (
@@ -27,6 +28,7 @@ type Consumer struct {
 	registry   *Registry
 	bell       bell
 	stopWorker func()
+	conn       *blocking.Conn // its worker's, once it has a holder
 
 	mu           sync.Mutex
 	state        *groups.Consumer
@@ -40,6 +42,7 @@ type Consumer struct {
 	waiting      int // requests, behind which its heartbeats may be queued
 	singles      int // commits of one event that left others waiting, since the last of more
 	left         bool
+	transacts    bool // a transaction has had its offsets
 }
 
 // work runs the worker until ctx ends.
@@ -57,7 +60,7 @@ func (c *Consumer) work(ctx context.Context, client *tallylog.Client) {
 	}
 	c.mu.Lock()
 	if c.refusal = err; err == nil {
-		c.holder = holder
+		c.holder, c.conn = holder, blocking.Of(client)
 	}
 	c.mu.Unlock()
 	if c.follow(); err == nil {
@@ -75,7 +78,7 @@ func (c *Consumer) hold(ctx context.Context, client *tallylog.Client) (*tallylog
 	}
 	tracing.Wait()
 	name := strings.ToValidUTF8(c.ClientID[:min(len(c.ClientID), tallylog.MaxWorkerName)], "?")
-	return client.Hold(ctx, tallylog.HolderConfig{Group: c.GroupName, Topics: c.Topics, Name: name, OnChange: c.follow, OnEvents: c.bell.ring})
+	return client.Hold(ctx, tallylog.HolderConfig{Group: c.GroupName, Topics: c.Topics, Name: name, Memory: c.registry.memory, OnChange: c.follow, OnEvents: c.bell.ring})
 }
 
 // follow tells the state what the worker now holds.
@@ -103,6 +106,7 @@ func (c *Consumer) Do(event func(state *groups.Consumer, now time.Time)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	event(c.state, time.Now())
+	c.state.NoteUpsets(time.Now())
 	for _, number := range c.state.Releases() {
 		c.held[number].Release()
 	}
@@ -167,7 +171,9 @@ func (c *Consumer) Leave() {
 func (c *Consumer) failure() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.left || c.holder != nil && c.holder.Err() != nil {
+	if c.left && c.registry.fenced.Contains(c.Key) {
+		return errFenced
+	} else if c.left || c.holder != nil && c.holder.Err() != nil {
 		return kerr.UnknownMemberID // joining again will tell the client why
 	}
 	return c.refusal
@@ -220,6 +226,9 @@ type Commit struct {
 func (c *Consumer) Commit(generation, number int32, offset uint64, allowSkips bool) (*Commit, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if l := c.held[number]; c.transacts && l != nil && offset > l.Committed() {
+		return nil, errTransacts
+	}
 	order, err := c.state.Commit(time.Now(), generation, number, offset, allowSkips)
 	switch {
 	case errors.Is(err, groups.ErrNotOwner), errors.Is(err, groups.ErrSentBack):

@@ -2,45 +2,126 @@ package consumer
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
-// slowCommit is the least time since its last commit for which a consumer's loss of a lane is put down to its pace.
-const slowCommit = 2 * time.Second
+const (
+	// firstPortion is what a consumer is trusted with until it has committed.
+	firstPortion = 16
+	// uncommittedPortion is the most that fetching alone can earn, since a client may only be filling a queue.
+	uncommittedPortion = 512
+	// turnsInPatience leaves time for the answer that a client has fetched ahead, a heartbeat and a commit.
+	turnsInPatience = 5
+)
 
-// portion bounds the records of each topic in each answer to a consumer that lost its lanes before it could commit. Some clients commit only
-// between polls, so with answers as large as before it would never get further. The bound always grows, so it cripples no quick one.
+// portion is how many records one answer may give a consumer: about what it commits in a turn. Many clients commit
+// and heed a rebalance only between polls, and the others work through their answers lane by lane. So after
+// a larger answer they would lose their lanes, and what they had handled would be repeated.
+//
+// What a consumer commits shows only the least that it can do, since it may have had no more. That raises the portion.
+// The same records over just the time for which it awaited nothing show the most that it can do, and that lowers it.
+// Commits can be seconds apart, so what it fetches raises the portion too, a little way.
 type portion struct {
-	most      int // 0 for any number
-	committed time.Time
+	turn time.Duration
+	most int
+
+	// It has handled so many records since a time, which is zero until its first answer.
+	handled uint64
+	since   time.Time
+	// For so much of that time it has awaited a commit, and either that or records.
+	committing, waiting stopwatch
+
+	// A client may fetch one answer ahead, so it is taken to be done with all but the last two.
+	last      [2]int
+	done      int
+	doneSince time.Time
 }
 
-// commit takes how many handled records a request came too late for.
-func (p *portion) commit(now time.Time, wasted uint64) {
-	if wasted > 0 && now.Sub(p.committed) >= slowCommit {
-		p.most = int(min(wasted, math.MaxInt32))/4 + 1
+// stopwatch runs while anything that started it has yet to stop it.
+type stopwatch struct {
+	running int
+	at      time.Time
+	total   time.Duration
+}
+
+func (s *stopwatch) add(now time.Time, running int) time.Duration {
+	if s.running > 0 {
+		s.total += now.Sub(s.at)
 	}
-	p.committed = now
+	s.running, s.at = s.running+running, now
+	return s.total
 }
 
-// NoteCommit takes the offsets, by strand, that one request could not commit.
-func (c *Consumer) NoteCommit(refused map[int32]uint64) {
+func (p *portion) restart(now time.Time) {
+	p.committing.add(now, 0)
+	p.waiting.add(now, 0)
+	p.handled, p.since, p.committing.total, p.waiting.total = 0, now, 0, 0
+}
+
+// answer takes one with so many records.
+func (p *portion) answer(now time.Time, count int) {
+	if p.since.IsZero() {
+		p.restart(now)
+	}
+	if p.done += p.last[0]; now.Sub(p.doneSince) > p.turn {
+		p.done, p.doneSince = 0, now
+	}
+	p.last, p.most = [2]int{p.last[1], count}, max(p.most, min(p.done, uncommittedPortion))
+}
+
+// commit takes how many more records a commit says are handled, whether or not it is in time.
+func (p *portion) commit(now time.Time, handled uint64) {
+	if p.since.IsZero() {
+		return
+	}
+	p.handled += handled
+	took := now.Sub(p.since)
+	inATurn := func(of time.Duration) int {
+		return int(min(math.Ceil(float64(p.handled)*float64(p.turn)/float64(max(of, 1))), math.MaxInt32))
+	}
+	// A program may work on while it commits, so it gets at most twice what it has handled.
+	p.most = max(p.most, inATurn(max(took-p.committing.add(now, 0), p.turn/2)))
+	if took >= p.turn {
+		if p.handled > 0 {
+			p.most = min(p.most, inATurn(took-p.waiting.add(now, 0)))
+		}
+		p.restart(now)
+	}
+}
+
+// AwaitCommit is called once all of a request's commits have begun. It returns the function that notes their answer.
+func (c *Consumer) AwaitCommit() (answered func()) {
+	count := func(now time.Time, running int) {
+		c.portion.committing.add(now, running)
+		c.portion.waiting.add(now, running)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	wasted, topics := uint64(0), uint64(len(c.Topics))
-	for lane, offset := range refused {
-		wasted += c.state.Uncommitted(lane, offset)
+	c.portion.commit(time.Now(), c.state.Handled())
+	count(time.Now(), 1)
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		count(time.Now(), -1)
 	}
-	c.portion.commit(time.Now(), (wasted+topics-1)/topics)
 }
 
-// Served follows an answer with so many records.
-func (all Alike) Served(count int) {
-	for _, c := range all {
-		c.mu.Lock()
-		if p := &c.portion; p.most > 0 && count >= p.most {
-			p.most += p.most/8 + 1
-		}
-		c.mu.Unlock()
+// AwaitRecords is called as a fetch of some topics comes, with each one's consumers. It returns the function that notes its answer.
+func AwaitRecords(topics []Alike) (answered func(records int)) {
+	all := map[*Consumer]bool{}
+	for _, c := range slices.Concat(topics...) {
+		all[c.Consumer] = true
 	}
+	count := func(running, records int) {
+		for c := range all {
+			c.mu.Lock()
+			if c.portion.waiting.add(time.Now(), running); records > 0 {
+				c.portion.answer(time.Now(), records)
+			}
+			c.mu.Unlock()
+		}
+	}
+	count(1, 0)
+	return func(records int) { count(-1, records) }
 }

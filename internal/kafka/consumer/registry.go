@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog"
@@ -23,6 +24,8 @@ import (
 )
 
 const maxConsumers = 1024
+
+var errFenced = fmt.Errorf("another consumer has joined with this one's group.instance.id: %w", kerr.FencedInstanceID)
 
 // Caller is all that a fetch shows of who sent it.
 type Caller struct {
@@ -41,9 +44,13 @@ type Key struct {
 type Spec struct {
 	Key
 	groups.Timeouts
+	// Instance is a static member's name, which one consumer of a group has at a time.
+	Instance *string
 	// GroupName is the cluster's name for the client's Group.
 	GroupName string
 	Topics    []string
+	// Patience is how long the group waits for a commit before it takes a lane.
+	Patience time.Duration
 	// Admit says whether Group may stand for the group that has that name now.
 	Admit func(context.Context) error
 	// Lost is the answer to a commit of a lane that is not its own, which differs by protocol.
@@ -73,17 +80,21 @@ type reading struct {
 // Registry holds a gateway's consumers.
 type Registry struct {
 	clients *pool.Pool
+	memory  *tallylog.HolderMemory
 	workers sync.WaitGroup
 	joining sync.Mutex
+	staked  sync.Map // a staker for each stakedLane
 
 	mu        sync.RWMutex
 	consumers map[Key]*Consumer
 	alike     map[reading]Alike // these are replaced, never changed
+	fenced    *lru.Cache[Key, struct{}]
 }
 
 // NewRegistry returns an empty registry.
-func NewRegistry(clients *pool.Pool) *Registry {
-	return &Registry{clients: clients, consumers: map[Key]*Consumer{}, alike: map[reading]Alike{}}
+func NewRegistry(clients *pool.Pool, memory *tallylog.HolderMemory) *Registry {
+	fenced, _ := lru.New[Key, struct{}](maxConsumers) // it fails only for no size
+	return &Registry{clients: clients, memory: memory, fenced: fenced, consumers: map[Key]*Consumer{}, alike: map[reading]Alike{}}
 }
 
 // Join adds a consumer, in place of any with its key. It does not wait for the cluster to let its worker in.
@@ -93,14 +104,19 @@ func (r *Registry) Join(spec Spec, subscription Subscription) (*Consumer, error)
 	}
 	r.joining.Lock()
 	defer r.joining.Unlock()
+	if r.fenced.Contains(spec.Key) {
+		return nil, errFenced
+	}
 	for _, topic := range spec.Topics {
 		if err := r.checkGroup(spec, topic); err != nil {
 			return nil, err
 		}
 	}
+	r.fenceTwins(spec)
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Consumer{Spec: spec, registry: r, stopWorker: cancel, held: map[int32]*tallylog.HeldLane{}, stops: map[int32]uint64{}, subscription: subscription}
 	c.state = groups.New(time.Now(), spec.Timeouts, len(spec.Topics))
+	c.portion = portion{turn: spec.Patience / turnsInPatience, most: firstPortion}
 	c.mu.Lock()
 	c.expiry = time.AfterFunc(spec.Session, c.expire)
 	c.mu.Unlock()
@@ -121,6 +137,19 @@ func (r *Registry) Join(spec Spec, subscription Subscription) (*Consumer, error)
 	}
 	r.workers.Go(func() { c.work(ctx, r.clients.Next()) })
 	return c, nil
+}
+
+// fenceTwins ends the consumer that a static member replaces. It is never told to join again, or the two would take turns.
+func (r *Registry) fenceTwins(spec Spec) {
+	if spec.Instance == nil {
+		return
+	}
+	for _, other := range r.All() {
+		if other.Group == spec.Group && other.Key != spec.Key && other.Instance != nil && *other.Instance == *spec.Instance {
+			r.fenced.Add(other.Key, struct{}{})
+			other.Leave()
+		}
+	}
 }
 
 // checkGroup keeps a caller to one group of a topic, since a fetch does not say which it is for.
@@ -159,7 +188,9 @@ func (r *Registry) Find(key Key) (*Consumer, error) {
 	r.mu.RLock()
 	c := r.consumers[key]
 	r.mu.RUnlock()
-	if c == nil {
+	if c == nil && r.fenced.Contains(key) {
+		return nil, errFenced
+	} else if c == nil {
 		return nil, kerr.UnknownMemberID
 	}
 	if err := c.failure(); err != nil {

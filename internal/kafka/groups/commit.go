@@ -48,6 +48,7 @@ type trail struct {
 	// gapless says that it was last recalled since one connection's gap held up another that left none. That one now has its turn.
 	gapless bool
 	reached uint64 // the highest offset at which the caller is known to have been
+	handled uint64 // the highest that it has tried to commit since the grant
 	// A commit has been refused for passing refusedAt, which the group has yet to, if that is not nil.
 	refusedAt *uint64
 	// It was last sent back to the offset sentBackTo, and is since left alone for pause after a grant.
@@ -85,6 +86,10 @@ type Order struct {
 // Commit judges a client's commit of a lane.
 func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64, allowSkips bool) (Order, error) {
 	l := c.lanes[number]
+	if l != nil {
+		from, to := max(l.handled, l.Committed), min(offset, l.reached)
+		l.handled, c.handled = max(from, to), c.handled+max(from, to)-from
+	}
 	if l == nil || !l.granted() || generation < l.since {
 		return Order{}, ErrNotOwner
 	}
@@ -117,13 +122,10 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 	return Order{}, fmt.Errorf("%w, from offset %d of lane %d: %s", ErrSkip, missing, strands.NumberOf(uint32(number)), why)
 }
 
-// Uncommitted returns how many events below an offset the caller had been sent, and had yet to commit when the worker last held the lane.
-func (c *Consumer) Uncommitted(number int32, offset uint64) uint64 {
-	l := c.lanes[number]
-	if l == nil {
-		return 0
-	}
-	return max(min(offset, l.reached), l.Committed) - l.Committed
+// Handled returns how many more events the client's commits have named since the last call, even if they came too late.
+func (c *Consumer) Handled() (events uint64) {
+	events, c.handled = c.handled, 0
+	return events
 }
 
 // SendBack has the client start a lane again from its committed offset, unless it has just been made to.

@@ -23,12 +23,14 @@ import (
 // Consumer is one member of a Kafka group.
 type Consumer struct {
 	life
+	upsets     upsets
 	topics     int
 	lanes      map[int32]*lane // all that its worker has held, or its client has claimed
 	generation int32
 	// assigned is the assignment of that generation. It is nil until a classic client has asked for it.
 	assigned []int32
 	reported []int32 // the lanes that a KIP-848 client last said it has
+	handled  uint64  // events, since Handled was last called
 	started  bool    // its worker has had a lane, or its client an assignment
 }
 
@@ -141,7 +143,7 @@ func (c *Consumer) assign(now time.Time) {
 	for _, l := range c.lanes {
 		if _, due := slices.BinarySearch(c.assigned, l.Lane); due && !l.claimed {
 			if !l.granted() {
-				l.grantedIn, l.since = l.Epoch, c.generation
+				l.grantedIn, l.since, l.handled = l.Epoch, c.generation, 0
 			}
 			if l.recalled {
 				l.forget()

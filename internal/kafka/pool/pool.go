@@ -41,6 +41,14 @@ func (p *Pool) Next() *tallylog.Client { return p.clients[p.turn.Add(1)%uint32(l
 // Any returns a client for a question that makes no work.
 func (p *Pool) Any() *tallylog.Client { return p.clients[0] }
 
+// LastHeard returns the block time of the latest result that any client has had.
+func (p *Pool) LastHeard() (latest int64) {
+	for _, client := range p.clients {
+		latest = max(latest, blocking.Of(client).Core.ProvenTime.Load())
+	}
+	return latest
+}
+
 // RecoveryOf returns the id of the last one that a client has heard of, or is empty.
 func RecoveryOf(client *tallylog.Client) string { return blocking.Of(client).Core.Recovery() }
 

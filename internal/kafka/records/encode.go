@@ -103,4 +103,14 @@ func appendRecord(b []byte, e *tallylog.Record, index int32, millis int64) []byt
 	return kbin.AppendVarintString(kbin.AppendVarintString(b, MemberHeader), e.Member)
 }
 
+// Size returns about how many bytes an event takes in a batch.
+func Size(e *tallylog.Record) int {
+	const lengthsAndDeltas = 7
+	size := lengthsAndDeltas + fieldSize(e.Key) + fieldSize(e.Value) + fieldSize(MemberHeader) + fieldSize(e.Member)
+	for _, h := range e.Headers {
+		size += fieldSize(h.Name) + fieldSize(h.Value)
+	}
+	return size
+}
+
 func fieldSize[T string | []byte](field T) int { return kbin.VarintLen(int32(len(field))) + len(field) }

@@ -211,10 +211,12 @@ func (j *judge) fewestMoves() {
 	var stalled bool                // a lane was seen to be asked back for stalling, since before
 	var newest, newestBefore uint64 // worker ids rise by one with each join
 	lateSince, passed := lateEpochs{}, map[int]bool{}
-	unheard := map[uint64]bool{} // workers that were seen so, since before
-	heldBack := -afterPenalty    // the latest description that showed a penalty
-	shed := map[uint64]int64{}   // when each deaf or slow worker was last seen to have given lanes up
+	unheard := map[uint64]bool{}     // workers that were seen so, since before
+	heldBack := -afterPenalty        // the latest description that showed a penalty
+	shed := map[uint64]int64{}       // when each deaf or slow worker was last seen to have given lanes up
+	late, putOff := lateMembers{}, 0 // and the moves that had to wait for those, since before
 	for i, d := range j.of[Described] {
+		late.follow(d)
 		if len(d.Group.Penalties) > 0 {
 			heldBack = i
 		}
@@ -244,13 +246,17 @@ func (j *judge) fewestMoves() {
 		}
 		maps.DeleteFunc(shed, func(_ uint64, at int64) bool { return d.At-at > int64(patience) })
 		others := slices.DeleteFunc(slices.Clone(d.Group.Workers), func(w tallylog.GroupWorker) bool { return shed[w.ID] > 0 })
-		if j.require(even(others, counts, allHeard), "at rest, workers had %v lanes", counts); !allHeard {
+		waiting := !even(others, counts, allHeard, nil) && even(others, counts, allHeard, late)
+		if waiting {
+			putOff = max(putOff, movesToBeEven(counts, len(d.Group.Lanes)))
+		}
+		if j.require(even(others, counts, allHeard, late), "at rest, workers had %v lanes", counts); !allHeard || waiting {
 			continue // lanes may have passed some by, so the step is not over
 		}
 		if noneUnseen := known[newest+1] || newest == slices.Max(slices.Collect(maps.Keys(known))); before.Group != nil && noneUnseen {
-			j.judgeStep(before.Group, d.Group, int(newest-newestBefore), len(passed), stalled, unheard, shed)
+			j.judgeStep(before.Group, d.Group, int(newest-newestBefore), len(passed)+putOff, stalled, unheard, shed)
 		}
-		before, newestBefore, stalled = d, newest, false
+		before, newestBefore, stalled, putOff = d, newest, false, 0
 		clear(passed)
 		clear(unheard)
 	}
@@ -267,20 +273,60 @@ func (j *judge) justHindered(worker uint64, at int64) bool {
 }
 
 // even reports whether no worker has two lanes more than one that could take another. One that is
-// unheard cannot, and meanwhile the larger of two members may be at its ceiling.
-func even(workers []tallylog.GroupWorker, counts map[uint64]int, allHeard bool) bool {
+// unheard cannot, and meanwhile the larger of two members may be at its ceiling. Nor can one of a late member.
+func even(workers []tallylog.GroupWorker, counts map[uint64]int, allHeard bool, late lateMembers) bool {
 	held := map[string]int{}
 	for _, w := range workers {
 		held[w.Member] += counts[w.ID]
 	}
 	for _, giver := range workers {
 		for _, taker := range workers {
-			if counts[giver.ID] > counts[taker.ID]+1 && !taker.Unheard && (allHeard || taker.Member == giver.Member || held[taker.Member] < held[giver.Member]) {
+			_, isLate := late[taker.Member]
+			if counts[giver.ID] > counts[taker.ID]+1 && !taker.Unheard && !isLate && (allHeard || taker.Member == giver.Member || held[taker.Member] < held[giver.Member]) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// movesToBeEven returns the fewest moves that bring the counts within one of each other.
+func movesToBeEven(counts map[uint64]int, lanes int) int {
+	least, most := lanes/len(counts), (lanes+len(counts)-1)/len(counts)
+	short, over := 0, 0
+	for _, count := range counts {
+		short, over = short+max(least-count, 0), over+max(count-most, 0)
+	}
+	return max(short, over)
+}
+
+// lateMembers has the members that may gain no lane, each with the time when most of its lanes were last seen to be late.
+type lateMembers map[string]int64
+
+// follow takes a group's next description. A member stays listed for a second, since lanes come at the group's next review.
+// One late lane is not enough, and those of a member's first unheard worker do not count, since its replacement is due a share.
+func (seen lateMembers) follow(d Entry) {
+	maps.DeleteFunc(seen, func(_ string, at int64) bool { return d.Began-at > int64(time.Second) })
+	held, late, hasUnheard := map[string]int{}, map[string]int{}, map[string]bool{}
+	for _, w := range d.Group.Workers {
+		if w.Unheard && !hasUnheard[w.Member] {
+			hasUnheard[w.Member] = true
+			continue
+		}
+		for _, l := range d.Group.Lanes {
+			if l.Owner != w.ID {
+				continue
+			}
+			if held[w.Member]++; l.Lag >= lateAfter {
+				late[w.Member]++
+			}
+		}
+	}
+	for member, lanes := range late {
+		if lanes > 1 && 2*lanes > held[member] {
+			seen[member] = d.At
+		}
+	}
 }
 
 // lateEpochs has, for each late lane, the epoch in which it became so.

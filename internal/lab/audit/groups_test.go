@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,7 +74,7 @@ func TestAnUnheardWorkerExplainsOnlyTheLanesThatPassedItBy(t *testing.T) {
 
 func TestNoCeilingExcusesUnevenWorkersOfOneMember(t *testing.T) {
 	workers := []tallylog.GroupWorker{{ID: 1}, {ID: 2}, {ID: 3, Member: "another", Unheard: true}}
-	if even(workers, map[uint64]int{1: 3, 2: 1, 3: 2}, false) || !even(workers, map[uint64]int{1: 3, 2: 3}, false) {
+	if even(workers, map[uint64]int{1: 3, 2: 1, 3: 2}, false, nil) || !even(workers, map[uint64]int{1: 3, 2: 3}, false, nil) {
 		t.Error("only the unheard worker may be short of lanes")
 	}
 }
@@ -147,6 +148,57 @@ func TestSheddingExcusesNoOtherWorkersMovesOrCounts(t *testing.T) {
 		}
 		if j.fewestMoves(); (len(j.verdict.Violations) > 0) != broken {
 			t.Errorf("%v: %+v", owners, j.verdict.Violations)
+		}
+	}
+}
+
+// Each state gives the owners of twelve lanes, as a letter for a late one, and is described for half a second.
+// Worker 4 is of worker 2's member. Worker 3 leaves, or else worker 4 joins.
+func TestOnlyItsOwnLateLanesExplainThatAMemberGainsNoneAndOnlyForASecond(t *testing.T) {
+	const three, late, onTime, mended = "111122223333", "1111bbbb1111", "111122221111", "111122221122"
+	for name, c := range map[string]struct {
+		states   []string
+		replaced bool // worker 4 has joined beside worker 2, which is unheard
+		broken   bool
+	}{
+		"it catches up and gets its share":     {states: []string{three, late, late, late, onTime, mended}},
+		"it catches up and stays short":        {states: []string{three, late, onTime, onTime, onTime}, broken: true},
+		"it was never late":                    {states: []string{three, onTime, mended}, broken: true},
+		"half of its lanes are late":           {states: []string{three, "1111bb221111"}, broken: true},
+		"its only lane is late":                {states: []string{"1111b1111111"}, broken: true},
+		"the other member is late":             {states: []string{three, "aaaa2222aaaa"}, broken: true},
+		"a third member is short too":          {states: []string{"1111bbb11113"}, broken: true},
+		"more lanes move than were put off":    {states: []string{three, late, "211122211122"}, broken: true},
+		"a dead worker's replacement has none": {states: []string{"1111bbbb3333"}, replaced: true, broken: true},
+	} {
+		j := &judge{verdict: &Verdict{}, of: map[Kind][]Entry{}}
+		lanes := make([]tallylog.GroupLane, len(three))
+		for version, state := range c.states {
+			g := &tallylog.GroupInfo{Version: uint64(version), Workers: []tallylog.GroupWorker{{ID: 1, Member: "a"}, {ID: 2, Member: "b", Unheard: c.replaced}}}
+			if strings.Contains(state, "3") {
+				g.Workers = append(g.Workers, tallylog.GroupWorker{ID: 3, Member: "c"})
+			}
+			if c.replaced {
+				g.Workers = append(g.Workers, tallylog.GroupWorker{ID: 4, Member: "b"})
+			}
+			for i, sign := range state {
+				owner, lag := uint64(sign-'0'), time.Duration(0)
+				if sign >= 'a' {
+					owner, lag = uint64(sign-'a'+1), lateAfter
+				}
+				if lanes[i].Owner != owner {
+					lanes[i].Epoch++
+				}
+				lanes[i].Lane, lanes[i].Owner, lanes[i].Lag = i, owner, lag
+			}
+			g.Lanes = slices.Clone(lanes)
+			for range 5 {
+				at := int64(len(j.of[Described])) * int64(100*time.Millisecond)
+				j.of[Described] = append(j.of[Described], Entry{Began: at, At: at, Group: g})
+			}
+		}
+		if j.fewestMoves(); (len(j.verdict.Violations) > 0) != c.broken {
+			t.Errorf("%s: %+v", name, j.verdict.Violations)
 		}
 	}
 }

@@ -235,17 +235,31 @@ func (r *run) recoverFrom(ctx context.Context, lost []*node, began int64) error 
 		return err
 	}
 	r.note(Entry{Kind: Recovered, Began: began, Brokers: indexes(lost), Status: &status})
-	return r.resumeRetention(ctx)
+	return r.reopen(ctx)
 }
 
-// resumeRetention follows a recovery, which loses none of the audit's votes.
-func (r *run) resumeRetention(ctx context.Context) error {
-	return await(ctx, "retention to be resumed", func(ctx context.Context) bool {
+// reopen follows a recovery, which loses none of the audit's votes. Until then, no producer may open.
+func (r *run) reopen(ctx context.Context) error {
+	var tried bool
+	var breach error
+	err := await(ctx, "the cluster to be reopened", func(ctx context.Context) bool {
 		if _, err := r.client.DescribeCluster(ctx); err != nil {
 			return false
+		} else if !identity.AwaitsReopening(blocking.Of(r.client).Cluster()) {
+			return true
 		}
-		return !identity.RetentionPaused(blocking.Of(r.client).Cluster()) || r.govern("cluster", "resume-retention") == nil
+		if !tried { // later, a vote whose command gave up may be applied at any moment
+			_, err := r.client.OpenProducer(ctx, "")
+			if err == nil {
+				breach = errors.New("a producer opened before the cluster was reopened")
+			} else if !errors.Is(err, tallylog.ErrAwaitsReopening) {
+				return false
+			}
+			tried = true
+		}
+		return r.govern("cluster", "reopen") == nil
 	})
+	return errors.Join(breach, err)
 }
 
 // statusOnceStarted gives the brokers longestFault to find what they have lost, from when all listen. One

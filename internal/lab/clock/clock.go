@@ -53,8 +53,11 @@ func New(origin time.Time) *Clock {
 }
 
 // Now is negative before the load starts.
-func (c *Clock) Now() time.Duration {
-	return time.Since(c.origin) + time.Duration(c.offset.Load())
+func (c *Clock) Now() time.Duration { return c.Of(time.Now()) }
+
+// Of returns what the clock read at a recent time.
+func (c *Clock) Of(t time.Time) time.Duration {
+	return t.Sub(c.origin) + time.Duration(c.offset.Load())
 }
 
 // Until waits for a time, and reports whether it came before ctx ended.

@@ -91,6 +91,8 @@ func (p *process) readBacklogs(ctx context.Context, client *tallylog.Client, rea
 		for _, topic := range p.topicsOf(g) {
 			p.readBack(ctx, check.NothingLost, g.Name, has, func(ctx context.Context, progress func(uint64)) error {
 				return p.readUncommitted(ctx, client, g.Name, topic, has, progress)
+			}, func(ctx context.Context, progress func(uint64)) error {
+				return p.readAlone(ctx, client, g.Name, topic, has, progress)
 			})
 		}
 	}

@@ -37,6 +37,7 @@ func snapshotOf(s tallylog.Stats) measure.Snapshot {
 	}
 	for action, reasons := range map[measure.Action]map[string]uint64{
 		measure.LeftRelay: s.RelaysLeft, measure.AddedSource: s.SourcesAdded, measure.DroppedSource: s.SourcesDropped, measure.Rejoined: s.Rejoins,
+		measure.Stalled: s.Stalls,
 	} {
 		for reason, n := range reasons {
 			snapshot.Changes[measure.Change{Action: action, Reason: reason}] = n

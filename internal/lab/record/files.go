@@ -20,6 +20,7 @@ import (
 const (
 	loadSuffix  = ".load1.gz"
 	notesSuffix = ".notes1.jsonl"
+	traceSuffix = ".trace1.gz"
 )
 
 // Save writes the record into a folder.
@@ -45,11 +46,14 @@ func (n Note) Append(dir string) error {
 type Run struct {
 	Loads []*Load
 	Notes []Note // in order of time
+	// Traces and Hosts are by process. Only the plan knows the hosts.
+	Traces map[string][]Mark
+	Hosts  map[string]string
 }
 
 // Gather reads every record in a folder and the folders below it.
 func Gather(dir string) (*Run, error) {
-	run := &Run{}
+	run := &Run{Traces: map[string][]Mark{}}
 	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
@@ -58,6 +62,10 @@ func Gather(dir string) (*Run, error) {
 			return read(path, run.readLoad)
 		case strings.HasSuffix(path, notesSuffix):
 			return read(path, run.readNotes)
+		case strings.HasSuffix(path, traceSuffix):
+			return read(path, func(in io.Reader) error {
+				return run.readTrace(strings.TrimSuffix(filepath.Base(path), traceSuffix), in)
+			})
 		}
 		return nil
 	})

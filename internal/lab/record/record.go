@@ -27,6 +27,7 @@ type Load struct {
 	LanesLost, LanesExpired uint64
 	// Losses divides LanesLost by time and cause.
 	Losses map[Loss]uint64
+	Stalls []Stall
 	// Floods counts the abusive acts of each kind.
 	Floods map[string]uint64
 	Errors []string
@@ -40,6 +41,12 @@ type Load struct {
 type Loss struct {
 	Second int
 	Cause  string
+}
+
+// Stall is what a healthy worker logged of a lane that stalled.
+type Stall struct {
+	At      time.Duration `json:"at"`
+	Account string        `json:"account"`
 }
 
 // Sent is the producers' side.
@@ -137,6 +144,11 @@ type Usage struct {
 	PID     int           `json:"pid"`
 	CPU     time.Duration `json:"cpu"`
 	PeakRSS uint64        `json:"peak_rss"`
+	// Kernel is the part of CPU that was spent in system calls and faults.
+	Kernel time.Duration `json:"kernel,omitempty"`
+	// Busy and Idle, in a host's note, are for all its processors.
+	Busy time.Duration `json:"busy,omitempty"`
+	Idle time.Duration `json:"idle,omitempty"`
 	// Crossed is the bytes that passed between members on the sockets that it dialled.
 	Crossed uint64 `json:"crossed,omitempty"`
 	// Stolen, in a host's note, is the time for which its processors were ready and ran other machines.

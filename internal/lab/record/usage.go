@@ -21,7 +21,7 @@ func OwnUsage() Usage {
 	if runtime.GOOS != "darwin" {
 		peak *= 1024
 	}
-	return Usage{PID: os.Getpid(), CPU: time.Duration(r.Utime.Nano() + r.Stime.Nano()), PeakRSS: peak}
+	return Usage{PID: os.Getpid(), CPU: time.Duration(r.Utime.Nano() + r.Stime.Nano()), Kernel: time.Duration(r.Stime.Nano()), PeakRSS: peak}
 }
 
 // HostPrefix begins the name under which a host notes its usage.
@@ -32,7 +32,8 @@ func HostUsage() Usage {
 	usage := OwnUsage()
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		stat, _ := proc.Stat() // zero, where the system does not tell
-		usage.Stolen = time.Duration(stat.CPUTotal.Steal * float64(time.Second))
+		t, seconds := stat.CPUTotal, func(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+		usage.Stolen, usage.Idle, usage.Busy = seconds(t.Steal), seconds(t.Idle+t.Iowait), seconds(t.User+t.Nice+t.System+t.IRQ+t.SoftIRQ)
 	}
 	return usage
 }

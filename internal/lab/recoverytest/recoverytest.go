@@ -45,8 +45,23 @@ func BackUp(t testing.TB, cluster *tallytest.Cluster) *Backup {
 	return b
 }
 
-// Recover returns once the cluster has gone on from the backup.
+// Recover returns once the cluster has gone on from the backup, and is open.
 func (b *Backup) Recover() {
+	if b.RecoverClosed() {
+		b.Reopen()
+	}
+}
+
+// Reopen repeats no vote.
+func (b *Backup) Reopen() {
+	admin := b.admin()
+	defer func() { _ = admin.Close() }()
+	_, err := admin.Admin().Propose(b.Context(), "", tallylog.Reopen())
+	b.must(err)
+}
+
+// RecoverClosed returns once the cluster has gone on from the backup. Under earlier rules than the seventh, it is open all the same.
+func (b *Backup) RecoverClosed() (closed bool) {
 	b.whileStopped(func(broker *config.Broker, copied string) {
 		b.must(os.RemoveAll(broker.Data))
 		b.must(os.CopyFS(broker.Data, os.DirFS(copied)))
@@ -66,8 +81,9 @@ func (b *Backup) Recover() {
 	plan, err := recovery.ParseFile(b.profile.Chain, file)
 	b.must(err)
 	b.must(operator.SignRecovery(b.profile, plan))
-	_, _, err = operator.ApplyRecovery(b.Context(), admin, plan)
+	era, _, err := operator.ApplyRecovery(b.Context(), admin, plan)
 	b.must(err)
+	return era.Terms.GetCloses()
 }
 
 // CreateTopic makes one that is open to all.

@@ -31,8 +31,8 @@ type Host struct {
 	Cores  float64 `json:"stolen_cores"`
 }
 
-func (b *builder) addCosts() {
-	b.CPUByRole, b.Hosts = map[string]float64{}, []Host{}
+// roles are by process.
+func (b *builder) roles() map[string]string {
 	roles := map[string]string{}
 	for _, name := range b.scenario.Servers() {
 		roles[name], _, _ = strings.Cut(name, "-")
@@ -40,8 +40,13 @@ func (b *builder) addCosts() {
 	for _, l := range b.run.Loads {
 		roles[l.Name] = l.Role
 	}
+	return roles
+}
+
+func (b *builder) addCosts() {
+	b.CPUByRole, b.Hosts = map[string]float64{}, []Host{}
 	events, payload := max(b.Rate*b.measured().Seconds(), 1), float64(max(b.sent.Payload, 1))
-	for name, role := range roles {
+	for name, role := range b.roles() {
 		used := b.used(name)
 		b.CPUByRole[role] += used.CPU.Seconds() * 1e6 / events
 		b.Crossed += float64(used.Crossed) / payload

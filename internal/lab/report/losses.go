@@ -12,6 +12,9 @@ import (
 // unheard is the cause of a loss that its worker was never told of.
 const unheard = "unheard"
 
+// stallsShown is how many of the workers' accounts the text has.
+const stallsShown = 12
+
 // Loss is the lanes that healthy workers lost for one cause, in the second that begins At.
 type Loss struct {
 	At    Millis `json:"at_ms"`
@@ -27,7 +30,9 @@ func (b *builder) addLosses() {
 		for loss, n := range l.Losses {
 			lanes[loss] += n
 		}
+		b.Stalls = append(b.Stalls, l.Stalls...)
 	}
+	slices.SortStableFunc(b.Stalls, func(a, b record.Stall) int { return cmp.Compare(a.At, b.At) })
 	for _, s := range b.verdict.Unheard {
 		lanes[record.Loss{Second: int(s.At / time.Second), Cause: unheard}]++
 	}

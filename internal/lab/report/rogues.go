@@ -26,8 +26,12 @@ type Rogues struct {
 	Contained Millis `json:"contained_after_ms"`
 	// AllOnTime is the same for lanes that were late for any reason. It differs only with outages or outside faults.
 	AllOnTime Millis `json:"all_on_time_after_ms"`
+	// Lingered is the same for a spell of late lanes that began in a fault and outlasted its allowance.
+	Lingered Millis `json:"late_from_a_fault_after_ms,omitempty"`
 	// HonestP99 is of the lanes that no rogue ever held.
 	HonestP99 Millis `json:"honest_lanes_p99_ms"`
+
+	last record.Lag // the look that Contained runs until
 }
 
 func (r *Rogues) String() string {
@@ -38,20 +42,25 @@ func (r *Rogues) String() string {
 	return fmt.Sprintf("%s; other lanes p99 %v", text, r.HonestP99)
 }
 
-// judgeLag takes one look at the lanes, so long after the first rogue's start.
-func (b *builder) judgeLag(r *Rogues, lag record.Lag, after Millis, disturbed bool) {
+// judgeLag takes one look at the lanes, so long after the first rogue's start. It is told whether they have been late
+// since a disturbance, and reports whether they still are.
+func (b *builder) judgeLag(r *Rogues, lag record.Lag, after Millis, disturbed, lingers bool) bool {
 	onTime := func(late int) float64 { return 1 - float64(late)/float64(b.scenario.Cluster.Lanes) }
 	judged := onTime(max(lag.LateLanes, lag.HarmedLanes+b.undelivered(lag)))
 	if judged < containedShare {
 		r.AllOnTime = max(r.AllOnTime, after)
 	}
-	if disturbed {
+	if lingers = (disturbed || lingers) && judged < containedShare; lingers && !disturbed {
+		r.Lingered = max(r.Lingered, after)
+	}
+	if disturbed || lingers {
 		judged = onTime(lag.HarmedLanes) // the others may be late with no rogue's help
 	}
 	r.WorstOnTime = min(r.WorstOnTime, round(judged))
-	if judged < containedShare {
-		r.Contained = max(r.Contained, after)
+	if judged < containedShare && after >= r.Contained {
+		r.Contained, r.last = after, lag
 	}
+	return lingers
 }
 
 // undelivered counts honest owners' lanes whose handlers were a second late at one look. A large group's commits would hide those.
@@ -84,11 +93,12 @@ func (b *builder) rogues(spec scenario.Group, d record.Deliveries) *Rogues {
 	}
 	disturbances := b.disturbances(spec.Name)
 	for _, l := range b.run.Loads {
+		lingers := false
 		for _, lag := range l.Lags {
 			if lag.Group != spec.Name || lag.At < began || lag.At > b.scenario.Length.Duration {
 				continue
 			}
-			b.judgeLag(r, lag, Millis(lag.At-began), disturbances.excuse(lag.At))
+			lingers = b.judgeLag(r, lag, Millis(lag.At-began), disturbances.excuse(lag.At), lingers)
 		}
 	}
 	switch {
@@ -97,7 +107,12 @@ func (b *builder) rogues(spec scenario.Group, d record.Deliveries) *Rogues {
 	case b.scenario.Length.Duration-began <= containWithin:
 		b.problem("%s: the run must go on for more than %v after the rogues start", spec.Name, containWithin)
 	case time.Duration(r.Contained) > containWithin:
-		b.problem("%s: rogues were not contained within %v", spec.Name, containWithin)
+		b.problem("%s: rogues were not contained within %v: at %v, commits were late in %d lanes, and they had held %d of those",
+			spec.Name, containWithin, r.last.At.Round(time.Millisecond), r.last.LateLanes, r.last.HarmedLanes)
+	}
+	if time.Duration(r.Lingered) > containWithin {
+		b.problem("%s: lanes that a fault made late were still so at %v, though it had ended more than its own length and %v before",
+			spec.Name, (began + time.Duration(r.Lingered)).Round(time.Millisecond), recoverWithin)
 	}
 	return r
 }

@@ -69,6 +69,9 @@ func (b *builder) used(process string) (u use) {
 		if middle := (since + at) / 2; at > since && middle >= b.scenario.WarmUp.Duration && middle < b.scenario.Length.Duration {
 			u.alive += at - since
 			u.CPU += now.CPU - before.CPU
+			u.Kernel += now.Kernel - before.Kernel
+			u.Busy += now.Busy - before.Busy
+			u.Idle += now.Idle - before.Idle
 			u.Stolen += now.Stolen - before.Stolen
 			u.Crossed += now.Crossed - before.Crossed
 		}

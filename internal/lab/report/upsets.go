@@ -52,6 +52,9 @@ func (b *builder) upsets(spec scenario.Group) (list []Upset) {
 	if spec.Deploy.For.Duration > 0 {
 		note(spec.Deploy.At, spec.Deploy.For.Duration, "deploy")
 	}
+	if spec.Storm.Workers > 0 {
+		note(spec.Storm.At, spec.Storm.For.Duration, "storm of %d workers", spec.Storm.Workers)
+	}
 	for _, r := range spec.Rogues {
 		note(r.At, 0, "rogues of member %d", r.Member)
 	}

@@ -33,7 +33,7 @@ func wouldSpoil(member int) bool { return member >= 5 }
 func (l *load) timeHonest() (blocks float64, mean, worst time.Duration) {
 	l.phase(steadyRate, 1500*time.Millisecond)
 	since := l.Elapsed()
-	blocks = l.phase(steadyRate, time.Second).blocks
+	blocks = l.phase(steadyRate, 3*time.Second).blocks // over one second, like means differ by up to a millisecond
 	handled := l.handledFrom(func(member int) bool { return !wouldSpoil(member) }, since)
 	for _, h := range handled {
 		mean += h.delay

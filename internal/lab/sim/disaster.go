@@ -102,7 +102,7 @@ func (s *rescuer) watch() {
 	height, executed := r.witness.height, s.executed()
 	s.admin.Loop.After(rescueEvery*time.Duration(1+min(s.stalled, 4)), func() {
 		_ = s.admin.Trust.Follow(r.exported.Chain().Links()...) // it may know more
-		s.resumeRetention()
+		s.reopen()
 		switch {
 		case r.witness.abstaining != 0: // blocks are only slow
 			s.watch()
@@ -118,17 +118,17 @@ func (s *rescuer) watch() {
 	})
 }
 
-// resumeRetention proposes that, for as long as a recovery has it paused.
-func (s *rescuer) resumeRetention() {
+// reopen proposes that, for as long as a recovery has the cluster closed.
+func (s *rescuer) reopen() {
 	r := s.run
-	if !slices.ContainsFunc(s.statuses(), (*wire.BrokerStatus).GetRetentionPaused) {
+	if !slices.ContainsFunc(s.statuses(), (*wire.BrokerStatus).GetAwaitsReopening) {
 		return
 	}
-	if r.addAdmins(); identity.RetentionPaused(r.exported.Cluster()) {
+	if r.addAdmins(); identity.AwaitsReopening(r.exported.Cluster()) {
 		next := r.nextConfig()
-		next.Settings.RetentionResumedIn = r.exported.Cluster().Era().Serial
+		next.Settings.ReopenedIn = r.exported.Cluster().Era().Serial
 		proposeAmong(pick(r.rand, r.admins), r.admins, &wire.Propose{Next: next})
-		r.result.Fired["resume-retention"]++
+		r.result.Fired["reopen"]++
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -18,6 +19,8 @@ const (
 	SealIsFinal check.Promise = "seal-is-final"
 	// CutKeepsAll says that a recovery which more than f honest disks have survived keeps every decided block.
 	CutKeepsAll check.Promise = "cut-keeps-all"
+	// ClosedStandsStill says that no event is appended, committed or removed until a recovered cluster is reopened.
+	ClosedStandsStill check.Promise = "closed-stands-still"
 )
 
 // eraChecks is what the witness remembers in order to judge recoveries.
@@ -60,6 +63,17 @@ func (w *witness) checkCut(era *identity.Era) {
 		w.run.violate(CutKeepsAll, "era %d opens at height %d, where block %.8s was decided", era.Serial, era.Last+1, hash)
 	}
 	w.height = max(w.height, era.Last+1)
+}
+
+// checkClosed passes over the blocks that a recovery carried, which ran in the old era, and the one that reopens.
+func (w *witness) checkClosed(before *identity.Cluster, o *state.Outcome) {
+	if before == nil || !identity.AwaitsReopening(before) || !identity.AwaitsReopening(o.Cluster) {
+		return
+	}
+	committed := slices.ContainsFunc(o.Records, func(r *wire.GroupRecord) bool { return r.Kind == wire.GroupRecord_REQUEST })
+	if len(o.Grown) > 0 || len(o.Removed) > 0 || committed {
+		w.run.violate(ClosedStandsStill, "block %d of a closed cluster grows %d lanes, removes %v, and has a commit: %v", o.Height, len(o.Grown), o.Removed, committed)
+	}
 }
 
 func (w *witness) checkUnsealed(b *brokerNode, vote agree.Claim) {

@@ -36,6 +36,7 @@ type site struct {
 	checkpointBytes    uint64 // if not 16 MiB
 	spoolBytes         int64  // if not the default
 	retention          uint64 // if not ample
+	oneGroup           bool   // or else the second keeps all events until it is run
 	roundTrip          time.Duration
 	pollEvery          time.Duration // at which producers take what is offered, if not the usual
 	prepare            func(*node)   // if set, gets each server and client before it starts
@@ -63,8 +64,8 @@ type load struct {
 	offered [][]time.Duration // by outbox and row
 	total   int
 	groups  []*consumers
-	// lanesLost counts the lanes that were taken from healthy workers.
-	lanesLost int
+	// lanesLost counts the lanes that were taken from healthy workers, and lanesShed those of them that were handed over for load.
+	lanesLost, lanesShed int
 	// backlogAt is when a producer last had a late event that was not yet appended.
 	backlogAt time.Duration
 }
@@ -116,7 +117,9 @@ func (l *load) build() {
 	r.buildServers(identitytest.New(members, 0, func(c *wire.Cluster) {
 		c.Topics[0].Lanes, c.Settings.CheckpointBytes = l.lanes, cmp.Or(l.checkpointBytes, 16<<20)
 		c.Settings.RetentionBytes = cmp.Or(l.retention, c.Settings.RetentionBytes)
-		c.Groups = append(c.Groups, &wire.Group{Name: secondGroup, Topic: c.Groups[0].Topic, Members: c.Groups[0].Members})
+		if !l.oneGroup {
+			c.Groups = append(c.Groups, &wire.Group{Name: secondGroup, Topic: c.Groups[0].Topic, Members: c.Groups[0].Members})
+		}
 	}, identitytest.Stores(slices.Repeat([]int{l.stores}, members)...)))
 	for m := range members {
 		r.RoundTrips = append(r.RoundTrips, slices.Repeat([]time.Duration{l.betweenMembers}, members))
@@ -198,7 +201,9 @@ func (l *load) work(g *consumers, n *node, c *client.Client, dawdle time.Duratio
 		Lost: func(lost *worker.Lane, cause wire.Cause) {
 			if dawdle == 0 && cause != wire.Cause_CAUSE_BALANCE && cause != wire.Cause_CAUSE_LEAVE {
 				n.process.Log.Warn("lost", "lane", lost.Number, "cause", cause)
-				l.lanesLost++
+				if l.lanesLost++; cause == wire.Cause_CAUSE_LOAD {
+					l.lanesShed++
+				}
 			}
 		},
 		Stopped: func(err error) {

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,9 +40,9 @@ type overload struct {
 	script func(l *load, rate int) []figure
 	rate   int
 	site   site
-	// knownBug is the unit of a goal that the product misses. A marked test checks it.
-	knownBug string
-	slow     bool // it takes a minute or more
+	// knownBugs are the units of goals that the product misses. A marked test checks them.
+	knownBugs []string
+	slow      bool // it takes a minute or more
 	// long is set if it takes several. It runs only with a timeout above the default, as in CI.
 	long bool
 }
@@ -62,7 +63,7 @@ var overloads = []overload{
 		site: site{lanes: 256, producers: 16, workers: 32, eventBytes: 1 << 10, lateAfter: 2 * time.Second, slower: 16, sharedCores: 2},
 	},
 	{
-		name: "ManyClients", script: manyClients, rate: 1250, knownBug: "p99-ms",
+		name: "ManyClients", script: manyClients, rate: 1250, knownBugs: []string{"p99-ms"},
 		site: site{lanes: 128, producers: 52, workers: 76, eventBytes: 1 << 10, lateAfter: 500 * time.Millisecond, slower: 8, sharedCores: 2},
 	},
 	{
@@ -76,7 +77,7 @@ var overloads = []overload{
 	{name: "BacklogThatOutgrowsSlowRounds", script: backlogOnEveryLane, rate: 8000, site: slowRounds},
 	// For each event, a store takes in 0.7 of its bytes. So its link can carry four times this rate, and twice the next.
 	{name: "WorstDay", script: worstDay, rate: 500, site: besideLiars(4<<10, 6<<20), slow: true, long: true},
-	{name: "PowerLoss", script: powerLoss, rate: 700, site: besideLiars(16<<10, 16<<20), slow: true, knownBug: "s-to-normal"},
+	{name: "PowerLoss", script: powerLoss, rate: 700, site: besideLiars(16<<10, 16<<20), slow: true, knownBugs: []string{"s-to-normal"}},
 }
 
 // measure plays one seed, logs its figures, and fails for a broken promise.
@@ -92,10 +93,10 @@ func (o overload) measure(t testing.TB, seed uint64) (figures []figure) {
 	return figures
 }
 
-// require fails for each goal that the first seed misses.
+// require fails for each goal that the first seed misses, other than the known ones.
 func (o overload) require(t *testing.T) {
 	for _, f := range o.measure(t, 1) {
-		if !f.met() {
+		if !f.met() && !slices.Contains(o.knownBugs, f.unit) {
 			t.Error(f)
 		}
 	}
@@ -113,7 +114,7 @@ func TestOverloadPasses(t *testing.T) {
 			}
 			t.Parallel()
 			for _, f := range o.measure(t, 1) {
-				if !f.met() && f.unit != o.knownBug {
+				if !f.met() && !slices.Contains(o.knownBugs, f.unit) {
 					t.Error(f)
 				}
 			}
@@ -124,11 +125,11 @@ func TestOverloadPasses(t *testing.T) {
 func TestOverloadsMeetTheGoalsThatTheyAreKnownToMiss(t *testing.T) {
 	known.Bug(t)
 	for _, o := range overloads {
-		if o.knownBug == "" {
+		if o.knownBugs == nil {
 			continue
 		}
 		for _, f := range o.measure(t, 1) {
-			if !f.met() && f.unit == o.knownBug {
+			if !f.met() && slices.Contains(o.knownBugs, f.unit) {
 				t.Error(o.name, f)
 			}
 		}

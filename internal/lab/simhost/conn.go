@@ -94,6 +94,8 @@ func (c *conn) Peer() identity.Peer { return c.peer }
 
 func (c *conn) Queued() int { return max(c.other.unread-socketBuffer, 0) }
 
+func (c *conn) Unsent() int { return max(c.other.backlog.bytes-c.other.backlog.passed, c.Queued()) }
+
 func (c *conn) Taken() uint64 { return c.other.taken }
 
 func (c *conn) Strain() transport.Strain { return c.strain }

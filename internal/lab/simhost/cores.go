@@ -12,7 +12,7 @@ type Costs struct {
 	SentKiB     time.Duration
 	ReadKiB     time.Duration
 	Sign, Check time.Duration // one signature, of which the world learns through Signed and Checked
-	Handshake   time.Duration // at the server, which spends it even on a caller that has given up
+	Handshake   time.Duration // at the server
 }
 
 // ServerCosts returns the costs on a server's core, made so many times slower. A scaled-down

@@ -59,6 +59,7 @@ type World struct {
 	trace    uint64
 	machines []*Machine
 	cuts     map[route]bool
+	delays   map[route]time.Duration
 	step     Step
 	steps    uint64
 	// While work holds a core: what things cost there, and what it has spent so far.
@@ -74,6 +75,7 @@ func New(seed uint64) *World {
 		Latency:    Delay{Min: 100 * time.Microsecond, Max: 600 * time.Microsecond},
 		rand:       rand.New(rand.NewPCG(seed, 0)),
 		cuts:       map[route]bool{},
+		delays:     map[route]time.Duration{},
 	}
 }
 

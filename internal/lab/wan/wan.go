@@ -122,7 +122,7 @@ func (m *Machine) DialContext(ctx context.Context, network, address string) (net
 			delay = synAgain
 		}
 	}
-	raw, err := new(net.Dialer).DialContext(ctx, network, address)
+	raw, err := transport.SystemDialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +141,7 @@ func (m *Machine) DialContext(ctx context.Context, network, address string) (net
 
 // Listen also takes TLS callers that know nothing of this package. They are near, and never cut off.
 func (m *Machine) Listen(network, address string) (net.Listener, error) {
-	inner, err := net.Listen(network, address)
+	inner, err := transport.SystemSockets{}.Listen(network, address)
 	if err != nil {
 		return nil, err
 	}

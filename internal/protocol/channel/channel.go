@@ -26,27 +26,29 @@ const (
 
 // Request carries wire.FrontCall up and wire.FrontReply down.
 var Request = transport.Channel{
-	Name:     "tallylog/request/2",
-	Attended: true,
-	Idles:    true,
-	Callers:  identity.Anyone,
-	Server:   identity.Broker,
-	Up:       transport.Limits{Head: max(control.MaxRequestBytes, evidence.MaxSize) + 1<<10, Queue: 16 << 20},
-	Down:     transport.Limits{Head: 4 << 20, Queue: 8 << 20},
+	Name:      "tallylog/request/2",
+	Attended:  true,
+	Idles:     true,
+	Newcomers: true,
+	Callers:   identity.Anyone,
+	Server:    identity.Broker,
+	Up:        transport.Limits{Head: max(control.MaxRequestBytes, evidence.MaxSize) + 1<<10, Queue: 16 << 20},
+	Down:      transport.Limits{Head: 4 << 20, Queue: 8 << 20},
 }
 
 // Members is like Request, for a client that may no longer know the
 // brokers' CAs. It believes nothing there but proofs that members changed.
-var Members = transport.Channel{Name: "tallylog/members/2", Callers: identity.Anyone, Up: Request.Up, Down: Request.Down}
+var Members = transport.Channel{Name: "tallylog/members/2", Newcomers: true, Callers: identity.Anyone, Up: Request.Up, Down: Request.Down}
 
 // Presence carries wire.Heartbeat up and wire.PresenceUpdate down.
 var Presence = transport.Channel{
-	Name:    "tallylog/presence/2",
-	Joins:   true,
-	Callers: identity.Worker,
-	Server:  identity.Broker,
-	Up:      transport.Limits{Head: 64, Queue: 4 << 10},
-	Down:    transport.Limits{Head: 256 << 10, Queue: 1 << 20},
+	Name:      "tallylog/presence/2",
+	Joins:     true,
+	Newcomers: true,
+	Callers:   identity.Worker,
+	Server:    identity.Broker,
+	Up:        transport.Limits{Head: 64, Queue: 4 << 10},
+	Down:      transport.Limits{Head: 256 << 10, Queue: 1 << 20},
 }
 
 // Produce carries batches to a relay, and their results back.
@@ -56,7 +58,7 @@ var Produce = transport.Channel{
 	Appends: true,
 	Callers: identity.Producer,
 	Server:  identity.Relay,
-	Up:      transport.Limits{Head: 1, Body: batch.MaxBytes, Queue: 2 * ProducerBuffer},
+	Up:      transport.Limits{Head: 1 + proof.Size, Body: batch.MaxBytes, Queue: 2 * ProducerBuffer},
 	Down:    transport.Limits{Head: 128<<10 + batch.MaxEvents*binary.MaxVarintLen64, Queue: 8 << 20},
 }
 

@@ -20,25 +20,54 @@ const maxRootSize = 80
 // ErrUnproven means that a head is not under the root that came with it.
 var ErrUnproven = errors.New("a lane's head is not under its signed root")
 
-// SignHeads proves a delivery's heads, and any ends that go with them, under one new signature.
-func SignHeads(notary *identity.Notary, recovery uint64, topics lane.Topics, down *wire.FeedDown) {
-	leaves := make([]proof.Hash, len(down.Parts))
-	for i, p := range down.Parts {
-		leaves[i], p.Path = lane.Head{End: p.End, Chain: proof.Hash(p.Chain)}.Leaf(topics.Lane(p.Lane)), nil
+// Heads proves the heads of some deliveries, and any ends that go with them, under one signature.
+type Heads struct {
+	leaves []proof.Hash
+	downs  []*wire.FeedDown
+}
+
+// Len is how many heads have been added.
+func (h *Heads) Len() int { return len(h.leaves) }
+
+// Add takes a delivery for a consumer of those topics. Its parts must stay as they are until Sign.
+func (h *Heads) Add(topics lane.Topics, down *wire.FeedDown) {
+	for _, p := range down.Parts {
+		if p.Path == nil {
+			p.Path = &wire.Path{}
+		}
+		p.Path.Turns, p.Path.Siblings = 0, p.Path.Siblings[:0]
+		leaf := lane.Head{End: p.End, Chain: proof.Hash(p.Chain)}.Leaf(topics.Lane(p.Lane))
 		if topics.Several() {
 			ends := EndsLeaf(topics, lane.NumberOf(p.Lane), p.Ends)
-			leaves[i], p.Path = proof.Pair(leaves[i], ends), &wire.Path{Siblings: ends[:]}
+			leaf, p.Path.Siblings = proof.Pair(leaf, ends), append(p.Path.Siblings, ends[:]...)
+		}
+		h.leaves = append(h.leaves, leaf)
+	}
+	h.downs = append(h.downs, down)
+}
+
+// Sign gives each delivery its root and paths, and leaves h empty.
+func (h *Heads) Sign(notary *identity.Notary, recovery uint64) {
+	tree := proof.NewTree(h.leaves)
+	root, leaf := SignTree(notary, recovery, tree), 0
+	for _, down := range h.downs {
+		down.Root, down.OnDemand = root, true
+		for _, p := range down.Parts {
+			tree.Extend(p.Path, leaf)
+			leaf++
 		}
 	}
-	tree := proof.NewTree(leaves)
-	for i, p := range down.Parts {
-		if below := p.Path; below == nil {
-			p.Path = tree.Path(i)
-		} else {
-			tree.Extend(below, i)
-		}
+	h.leaves, h.downs = h.leaves[:0], h.downs[:0]
+}
+
+// SignHeads proves one delivery under a signature of its own.
+func SignHeads(notary *identity.Notary, recovery uint64, topics lane.Topics, down *wire.FeedDown) {
+	for _, p := range down.Parts {
+		p.Path = nil // it may be shared
 	}
-	down.Root, down.OnDemand = SignTree(notary, recovery, tree), true
+	var h Heads
+	h.Add(topics, down)
+	h.Sign(notary, recovery)
 }
 
 // SignTree signs a tree over the leaves of heads, in the history that a recovery's term names.

@@ -279,7 +279,7 @@ func (s *Sitting) Cut(state *control.State) (carried []*control.Decided, _ error
 		}
 	}
 	if kept := state.Cluster(); max(kept.Rules(), identity.Rules(opening.Rules)) >= identity.SeventhRules {
-		opening.PausesRetention = !s.Plan.GetKeepsAll() || identity.RetentionPaused(kept)
+		opening.Closes = !s.Plan.GetKeepsAll() || identity.AwaitsReopening(kept)
 	}
 	block, err := state.OpenNext(control.OpeningBlock(opening.Last+1, wire.Encode(opening)))
 	if err != nil {

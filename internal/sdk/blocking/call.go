@@ -27,6 +27,20 @@ func TimeLeft(ctx context.Context) time.Duration {
 	return defaultTimeout
 }
 
+// AwaitTurn keeps the wait in a crowd of new clients from counting against the default timeout.
+func AwaitTurn(ctx context.Context, c *Conn) error {
+	if _, bounded := ctx.Deadline(); bounded {
+		return nil
+	}
+	_, _ = AwaitOutcome(ctx, c, func(done func(struct{}, error)) func() { // it fails only if the call cannot go on
+		return client.WhenAdmitted(c.Core, func() { done(struct{}{}, nil) })
+	})
+	if err := c.Usable(ctx); err != nil {
+		return fmt.Errorf("%w: %w", client.ErrRefused, err)
+	}
+	return nil
+}
+
 // Await is AwaitOutcome for a new call, which is refused if ctx or the client has ended.
 func Await[T any](ctx context.Context, c *Conn, start func(done func(T, error)) (cancel func())) (T, error) {
 	var none T

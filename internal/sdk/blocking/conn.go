@@ -34,12 +34,12 @@ type Conn struct {
 // Of returns the Conn of a *tallylog.Client. The public package sets it, so that this module's tools can make calls which its users are not offered.
 var Of func(client any) *Conn
 
-// Dial connects in the background. Both dial and lied may be nil. For forgetful, see client.Config.
-func Dial(on *loop.System, profile *config.Profile, dial transport.DialFunc, lied func(wire.Seat), forgetful bool) *Conn {
+// Dial connects in the background, by the door that ctx may have. Both dial and lied may be nil. For forgetful, see client.Config.
+func Dial(ctx context.Context, on *loop.System, profile *config.Profile, dial transport.DialFunc, lied func(wire.Seat), forgetful bool) *Conn {
 	c := &Conn{ReaderLanes: new(atomic.Int32), Profile: profile, Loop: on, done: make(chan struct{})}
 	trust := identity.TrustChain(profile.Chain)
 	trust.Set(profile.Cluster)
-	c.Network = transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: profile.Credential.Current, Dial: dial})
+	c.Network = transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: profile.Credential.Current, Dial: dial, Door: transport.DoorIn(ctx)})
 	c.Core = client.New(client.Config{Loop: on, Network: c.Network, Trust: trust, Credential: profile.Credential, Lied: lied, Forgetful: forgetful})
 	c.shelf.known = map[dictionaryName]*shelved{}
 	c.queries = query.NewClient(c.Core)

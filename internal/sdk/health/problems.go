@@ -27,6 +27,7 @@ type Problem struct {
 const (
 	ProblemQuorum        = "quorum"
 	ProblemRecovery      = "recovery"
+	ProblemClosed        = "closed"
 	ProblemLeader        = "leader"
 	ProblemRetention     = "retention"
 	ProblemHeld          = "held"
@@ -52,10 +53,6 @@ const (
 	ProblemCertificate   = "certificate"
 	ProblemClock         = "clock"
 )
-
-// PausedRetention is why retention is paused, and the way forward.
-const PausedRetention = "a recovery may have lost votes that protect events: repeat any that listed an archive, " +
-	"made a group or raised an age or a size, and then run tallylog cluster resume-retention"
 
 func (s *Report) complain(kind, member, format string, args ...any) {
 	s.Problems = append(s.Problems, Problem{kind, member, fmt.Sprintf(format, args...)})
@@ -89,8 +86,8 @@ func (s *Report) clusterProblems(cluster *identity.Cluster) []Problem {
 			add(ProblemLate, "the workers of group %s are behind in %d of its lanes: see tallylog group describe %[1]s", g.Group, g.Owned)
 		}
 	}
-	if quorum.Count(s.Brokers, func(b Broker) bool { return b.GetRetentionPaused() }) >= s.witnesses {
-		add(ProblemRetention, "retention is paused, since %s", PausedRetention)
+	if quorum.Count(s.Brokers, func(b Broker) bool { return b.GetAwaitsReopening() }) >= s.witnesses {
+		add(ProblemClosed, "clients and retention wait, since %s", identity.ClosedBecause)
 	}
 	for _, group := range s.HeldBy {
 		var topics []string

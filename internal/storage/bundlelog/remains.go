@@ -13,14 +13,9 @@ const maxSpared = segment.MaxGap / 2
 // noteRemains follows the damaged frames between two offsets by their headers, and returns where the last ends.
 func (l *Log) noteRemains(seg segment.Segment, f disk.File, end, to int64) int64 {
 	for at := end; ; {
-		switch length, label := seg.Claimed(f, at, labelSize); {
-		case label != nil && at+segment.Overhead+length <= to:
-			p := Place{seg.Number, uint32(at), uint32(length - labelSize)}
-			l.remains[chapter.RefAt(label[1:])] = p
-			if b, err := batch.ParseBundle(l.ReadUnchecked(p)); err == nil { // the damage may be in the label
-				l.remains[b.Ref] = p
-			}
-			end = at + segment.Overhead + length
+		switch p := l.noteFrame(seg, f, at, to); {
+		case p.Exists():
+			end = at + frameOverhead + int64(p.Size)
 			at = end
 		case at < disk.RoundUp(at):
 			at = disk.RoundUp(at)
@@ -28,6 +23,33 @@ func (l *Log) noteRemains(seg segment.Segment, f disk.File, end, to int64) int64
 			return end
 		}
 	}
+}
+
+// noteFrame returns the place of a damaged frame that starts at one offset and ends by another, or the zero Place.
+func (l *Log) noteFrame(seg segment.Segment, f disk.File, at, to int64) Place {
+	length, label := seg.Claimed(f, at, labelSize)
+	room := to - at - frameOverhead
+	if label == nil || room <= 0 {
+		return Place{}
+	}
+	labelled := chapter.RefAt(label[1:])
+	var p Place
+	if size := length - labelSize; size > 0 && size <= room {
+		p = Place{seg.Number, uint32(at), uint32(size)}
+		l.remains[labelled] = p
+		if b, err := batch.ParseBundle(l.ReadUnchecked(p)); err == nil { // the damage may be in the label
+			if l.remains[b.Ref] = p; b.Ref == labelled {
+				return p
+			}
+		}
+	}
+	// Or it may be in the length.
+	most := Place{seg.Number, uint32(at), uint32(min(room, int64(batch.MaxBundleBytes)))}
+	if b, err := batch.BundleAtStart(l.ReadUnchecked(most)); err == nil && b.Ref == labelled {
+		p = Place{seg.Number, uint32(at), uint32(b.Size())}
+		l.remains[labelled] = p
+	}
+	return p
 }
 
 func (l *Log) hasRemains(number uint64) bool {

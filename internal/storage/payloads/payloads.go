@@ -170,6 +170,8 @@ type Stores interface {
 	Reader
 	// Manifest finds a store that has a bundle. The bundle is nil if none has, and is whole if Own has it.
 	Manifest(l loop.Loop, n Name, done func(ID, *batch.Bundle))
+	// ManifestAt is Manifest for a caller that knows which store had the bundle. The others are asked only if that fails.
+	ManifestAt(l loop.Loop, at ID, n Name, done func(ID, *batch.Bundle))
 	// Keep has a store sync a bundle of member m: the one whose manifest it passed, or a whole one.
 	// It fails with ErrGone or disk.ErrFull.
 	Keep(l loop.Loop, at ID, m wire.MemberID, b *batch.Bundle, done func(error))

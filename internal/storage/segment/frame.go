@@ -67,18 +67,31 @@ func checksum(frame []byte) uint32 {
 func (s Segment) Begun(f io.ReaderAt, offset int64) bool {
 	w := openWindow(f, offset+tagSize)
 	defer w.close()
-	return le.Uint64(w.from(offset, tagSize)) == s.tag
+	return s.nearlyTag(w.from(offset, tagSize))
 }
 
-// Claimed returns what the header at an offset says: the length of its body, and that body's first bytes. They are nil if there is no such header.
+// nearlyTag reports whether b starts with half of the tag's bytes in their places. A damaged tag mostly
+// does, and that of a frame from the file's earlier use does once in sixty million.
+func (s Segment) nearlyTag(b []byte) bool {
+	same := 0
+	for i := range tagSize {
+		if b[i] == byte(s.tag>>(8*i)) {
+			same++
+		}
+	}
+	return same >= tagSize/2
+}
+
+// Claimed returns what the header at an offset says: the length of its body, which may be any number, and
+// that body's first bytes. They are nil if there is no such header.
 func (s Segment) Claimed(f io.ReaderAt, offset int64, first int) (length int64, start []byte) {
 	w := openWindow(f, offset+Overhead+int64(first))
 	defer w.close()
 	b := w.from(offset, Overhead+int64(first))
-	if length = int64(le.Uint32(b[tagSize:])); le.Uint64(b) != s.tag || length <= int64(first) || length > min(MaxBody, s.Size-offset-Overhead) {
+	if !s.nearlyTag(b) {
 		return 0, nil
 	}
-	return length, bytes.Clone(b[Overhead:][:first])
+	return int64(le.Uint32(b[tagSize:])), bytes.Clone(b[Overhead:][:first])
 }
 
 // Frame is a sound frame's place and body.

@@ -136,7 +136,7 @@ func dialAsMember(ctx context.Context, f *member.Folder) (_ *blocking.Conn, hang
 	if err != nil {
 		return nil, nil, err
 	}
-	conn := blocking.Dial(loop.New(), &config.Profile{Identity: broker.Identity}, nil, nil, false)
+	conn := blocking.Dial(ctx, loop.New(), &config.Profile{Identity: broker.Identity}, nil, nil, false)
 	return conn, conn.Close, nil
 }
 

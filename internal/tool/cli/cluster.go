@@ -14,7 +14,7 @@ import (
 
 func (a *app) cluster() *cobra.Command {
 	return parent("cluster", "Show and change the settings that all members share",
-		a.clusterDescribe(), a.clusterHistory(), a.clusterUpdate(), a.clusterUpgrade(), a.clusterDeclareLost(), clusterResumeRetention(a), a.clusterExport())
+		a.clusterDescribe(), a.clusterHistory(), a.clusterUpdate(), a.clusterUpgrade(), a.clusterDeclareLost(), clusterReopen(a), a.clusterExport())
 }
 
 func (a *app) clusterDescribe() *cobra.Command {
@@ -68,16 +68,16 @@ func (a *app) clusterUpdate() *cobra.Command {
 	}))
 }
 
-func clusterResumeRetention(a *app) *cobra.Command {
+func clusterReopen(a *app) *cobra.Command {
 	return a.proposing(&cobra.Command{
-		Use: "resume-retention", Short: "Propose to remove expired events again, after a recovery",
-		Long: `Propose to remove expired events again, after a recovery.
+		Use: "reopen", Short: "Propose to let clients work and events expire again, after a recovery",
+		Long: `Propose to let clients work and events expire again, after a recovery.
 
-A recovery that may lose blocks may lose the votes in them, so brokers and archivers then remove nothing.
-First repeat each lost vote that listed an archive, made a group, or raised an age or a size.
-tallylog cluster history lists the votes that were kept.`,
-		Example: "  tallylog cluster resume-retention", Args: arguments(0),
-	}, offline(func([]string) tallylog.Change { return tallylog.ResumeRetention() }))
+A recovery that may lose blocks may lose the votes in them, such as a ban, a shorter list of readers or a longer age.
+So the cluster then appends and removes nothing, no worker joins, and only voters' admins read.
+First repeat every lost vote, revocation and request to pause. tallylog cluster history lists the votes that were kept.`,
+		Example: "  tallylog cluster reopen", Args: arguments(0),
+	}, offline(func([]string) tallylog.Change { return tallylog.Reopen() }))
 }
 
 func (a *app) clusterExport() *cobra.Command {

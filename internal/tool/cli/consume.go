@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 type consumeFlags struct {
@@ -25,11 +26,11 @@ type consumeFlags struct {
 	count            uint64
 }
 
-func (f consumeFlags) output(ctx context.Context) *sink {
+func (f consumeFlags) output(ctx context.Context) *lineio.Sink {
 	if f.group == "" {
-		return newSink(ctx)
+		return lineio.NewSink(ctx)
 	}
-	return newSinkTo(ctx, handedOver(os.Stdout))
+	return lineio.NewSinkTo(ctx, lineio.HandedOver(os.Stdout))
 }
 
 func (a *app) consume() *cobra.Command {

@@ -14,7 +14,7 @@ func (r *consumption) readArchive(ctx context.Context, archive *tallylog.Archive
 	if err := r.openArchive(ctx, archive, topic); err != nil {
 		return r.ended(ctx, err)
 	}
-	return cmp.Or(r.read(ctx, topic), r.out.flush())
+	return cmp.Or(r.read(ctx, topic), r.out.Flush())
 }
 
 // openArchive has the lanes end at the cut or the head. It asks for them last, since the archive may have more by then.

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 // executeBatch runs the command once, with the fence of the first event that has a line.
@@ -39,7 +40,7 @@ func (r *consumption) executeBatch(owning context.Context, b tallylog.Batch) err
 // execute gives lines to the user's command, and ends that if the lane is lost.
 func (r *consumption) execute(owning context.Context, at tallylog.Fence, lines []byte, output io.Writer) error {
 	// The command may outlive this process, and a pipe would then end in the middle of a line.
-	input, err := namelessFile()
+	input, err := lineio.NamelessFile()
 	if err == nil {
 		defer func() { _ = input.Close() }()
 		_, err = input.WriteAt(lines, 0)
@@ -53,12 +54,12 @@ func (r *consumption) execute(owning context.Context, at tallylog.Fence, lines [
 	// In a process group of its own, it can be ended with its children, and Ctrl-C lets it finish.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
-	cmd.WaitDelay = outputPatience
+	cmd.WaitDelay = lineio.OutputPatience
 	return cmd.Run()
 }
 
 // maxPrinted is more than one batch may emit, in either format.
-const maxPrinted = 4 * maxLine
+const maxPrinted = 4 * lineio.MaxLine
 
 // printed is a command's output. It stops a command that prints without end.
 type printed []byte
@@ -77,11 +78,11 @@ func (r *consumption) emitLines(b tallylog.Batch, out printed) error {
 	if len(out) > maxPrinted { // it is cut short, so it must fail whatever its lines are
 		return failed(b.Emit(tallylog.Event{Topic: r.emit, Value: out}))
 	}
-	if _, err := linesOf(out).next(); errors.Is(err, errWide) {
+	if _, err := lineio.ReaderOf(out).Next(); errors.Is(err, lineio.ErrWide) {
 		return failed(badInput(err))
 	}
 	as, number := produceFlags{keySep: r.keySep, format: r.emitFormat}, 0
-	for line := range bytes.Lines(bytes.TrimPrefix(out, []byte(byteOrderMark))) {
+	for line := range bytes.Lines(bytes.TrimPrefix(out, []byte(lineio.ByteOrderMark))) {
 		number++
 		if line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r")); as.skips(line) {
 			continue

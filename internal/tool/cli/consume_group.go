@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 // work is consume as a worker of a group.
@@ -19,7 +20,7 @@ func (r *consumption) work(ctx context.Context, topics []string) error {
 		return r.ended(ctx, err)
 	}
 	if r.command == "" {
-		if err := cmp.Or(checkOpen(os.Stdout, os.Stdin, os.Stderr), checkEndsInWholeLine(os.Stdout)); err != nil {
+		if err := cmp.Or(lineio.CheckOpen(os.Stdout, os.Stdin, os.Stderr), lineio.CheckEndsInWholeLine(os.Stdout)); err != nil {
 			return badInput(err)
 		}
 	}
@@ -116,7 +117,7 @@ func (r *consumption) deliver(owning context.Context, b tallylog.Batch) error {
 		return err
 	}
 	_, err = r.out.Write(lines)
-	return cmp.Or(err, r.out.flush())
+	return cmp.Or(err, r.out.Flush())
 }
 
 // awaitCommitted returns once the group, with whatever workers, has passed the ends.

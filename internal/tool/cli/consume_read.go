@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
@@ -33,7 +34,7 @@ type consumption struct {
 	app    *app
 	client *tallylog.Client
 	source eventSource
-	out    *sink
+	out    *lineio.Sink
 	// ranges are the topic's lanes as they were at the start.
 	ranges []tallylog.LaneRange
 	// oldest are the lanes' starts before a wait for a cut, if the read is to begin with the oldest kept events.
@@ -68,7 +69,7 @@ func (r *consumption) run(ctx context.Context, topic string) error {
 			return r.ended(ctx, err)
 		}
 	}
-	return cmp.Or(r.read(ctx, topic), r.out.flush())
+	return cmp.Or(r.read(ctx, topic), r.out.Flush())
 }
 
 // openUntil has the lanes end at the cut, if one is asked for.
@@ -285,7 +286,7 @@ func (r *consumption) format(records []tallylog.Record, fence *tallylog.Fence) (
 
 // shown keeps other members' bytes from driving a terminal, or passing for another event's line.
 func (r *consumption) shown(b []byte) []byte {
-	if r.out.terminal && r.command == "" {
+	if r.out.Terminal && r.command == "" {
 		return []byte(printable(string(b)))
 	}
 	return bytes.ReplaceAll(b, []byte("\n"), []byte(`\n`))

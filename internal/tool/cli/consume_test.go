@@ -1,27 +1,23 @@
 package cli
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 func TestABatchThatWaitedForASlowReaderIsNotPrintedTooLate(t *testing.T) {
 	for _, reason := range []string{"the lane is lost", "the worker leaves"} {
 		t.Run(reason, func(t *testing.T) {
 			output, pipe := io.Pipe()
-			r := &consumption{app: &app{}, out: &sink{out: bufio.NewWriter(pipe)}}
+			r := &consumption{app: &app{}, out: lineio.NewSinkTo(t.Context(), pipe)}
 			working, leave := context.WithCancelCause(t.Context())
 			owning, lose := context.WithCancelCause(t.Context())
 			defer leave(nil)
@@ -52,53 +48,12 @@ func TestABatchThatWaitedForASlowReaderIsNotPrintedTooLate(t *testing.T) {
 	}
 }
 
-func TestOutputThatNobodyReadsHoldsUpAnInterruptionOnlySoLong(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		output, pipe := io.Pipe()
-		defer func() { _ = output.Close() }()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		defer cancel()
-		began := time.Now()
-		_, err := interruptible{ctx, pipe}.Write([]byte("line\n"))
-		if took := time.Since(began); err == nil || took != time.Hour+outputPatience {
-			t.Errorf("got %v after %v", err, took)
-		}
-	})
-}
-
-func TestAWriteEndsOnlyOnceItsReaderHasTakenAllOfIt(t *testing.T) {
-	opens := map[string]func() (*os.File, *os.File, error){"pipe": os.Pipe}
-	if runtime.GOOS == "linux" {
-		opens["socket"] = func() (*os.File, *os.File, error) {
-			ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
-			return os.NewFile(uintptr(ends[0]), "reader"), os.NewFile(uintptr(ends[1]), "writer"), err
-		}
-	}
-	const lines = "one\ntwo\n"
-	for kind, open := range opens {
-		for taken, want := range map[int]error{0: errReaderGone, 4: errReaderGone, len(lines): nil} {
-			reader, writer, err := open()
-			if err != nil {
-				t.Fatal(err)
-			}
-			go func() {
-				_, _ = io.ReadFull(reader, make([]byte, taken))
-				_ = reader.Close()
-			}()
-			if _, err := io.WriteString(handedOver(writer), lines); !errors.Is(err, want) {
-				t.Errorf("a %s whose reader took %d bytes gave %v, want %v", kind, taken, err, want)
-			}
-			_ = writer.Close()
-		}
-	}
-}
-
 func TestACommandIsEndedWhenItsLaneIsLostAndTheWorkerGoesOn(t *testing.T) {
 	started := filepath.Join(t.TempDir(), "started")
 	if err := unix.Mkfifo(started, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	r := &consumption{app: &app{}, out: &sink{}, consumeFlags: consumeFlags{command: "sleep 3600 3> '" + started + "'; true"}}
+	r := &consumption{app: &app{}, out: &lineio.Sink{}, consumeFlags: consumeFlags{command: "sleep 3600 3> '" + started + "'; true"}}
 	working, leave := context.WithCancelCause(t.Context())
 	defer leave(nil)
 	owning, lose := context.WithCancel(t.Context())

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 const (
@@ -49,6 +50,8 @@ var inputErrors = []error{
 func exitCode(err error) int {
 	if chosen, ok := errors.AsType[exitError](err); ok {
 		return chosen.code
+	} else if _, unfit := errors.AsType[lineio.UnfitError](err); unfit {
+		return exitUsage
 	}
 	switch {
 	case errors.Is(err, tallylog.ErrUnknown):

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 // history is one kind of entry in a group's history.
@@ -80,7 +81,7 @@ func (h history[T]) command(a *app, name, short, example string) *cobra.Command 
 const pageRows = 1000
 
 func (h history[T]) print(a *app, entries iter.Seq2[T, error], watchdog *watchdog) error {
-	out := newSink(watchdog.ctx)
+	out := lineio.NewSink(watchdog.ctx)
 	encoder, t := newEncoder(out), newTable(out)
 	if !a.json {
 		t.row(append([]any{"TIME", "LANE", "EPOCH", "WORKER", "MEMBER"}, h.headings...)...)
@@ -112,5 +113,5 @@ func (h history[T]) print(a *app, entries iter.Seq2[T, error], watchdog *watchdo
 	if err != nil && rows == 0 {
 		return err // headings alone would look like an empty history
 	}
-	return cmp.Or(err, t.out.Flush(), out.flush())
+	return cmp.Or(err, t.out.Flush(), out.Flush())
 }

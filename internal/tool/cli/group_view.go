@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
-
-// backlogAge is more than a group that keeps up takes to commit an event.
-const backlogAge = seconds(3 * time.Second)
 
 type groupView struct {
 	ID      uint64              `json:"id"`
@@ -30,7 +28,7 @@ type groupView struct {
 	CatchesUpIn *seconds `json:"catches_up_in_seconds"`
 	Overtaken   bool     `json:"overtaken,omitempty"`
 
-	severalTopics bool
+	severalTopics, notGaining bool
 }
 
 // lagView counts uncommitted events, and gives the age of the oldest.
@@ -153,8 +151,9 @@ func newGroupView(info *tallylog.GroupInfo) groupView {
 	}
 	v.Members = sumByMember(v.Workers)
 	v.ArrivalRate, v.CommitRate, v.Overtaken = info.ArrivalRate, info.CommitRate, info.Overtaken
-	if left, gaining := info.CatchesUpIn(); gaining && v.LagSeconds > backlogAge {
-		v.CatchesUpIn = new(seconds(left.Truncate(time.Second) + time.Second))
+	backlog := operator.BacklogOf(info)
+	if v.notGaining = backlog.NotGaining; backlog.LevelIn > 0 {
+		v.CatchesUpIn = new(seconds(backlog.LevelIn))
 	}
 	return v
 }
@@ -212,7 +211,7 @@ func (v groupView) print(t *table) {
 		t.section("retention has overtaken this group: delete it, and create it again")
 		return
 	}
-	left := when(v.LagSeconds > backlogAge && v.ArrivalRate > 0, "not gaining")
+	left := when(v.notGaining, "not gaining")
 	if v.CatchesUpIn != nil {
 		left = v.CatchesUpIn.String()
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -33,7 +34,7 @@ func TestProduceSaysHowFarItGotIfInterruptedWithAFullBuffer(t *testing.T) {
 	if err := p.open(t.Context(), tallytest.Topic); err != nil {
 		t.Fatal(err)
 	}
-	p.input = newLines(strings.NewReader(strings.Repeat(strings.Repeat("x", 1e6)+"\n", 24)))
+	p.input = lineio.NewReader(strings.NewReader(strings.Repeat(strings.Repeat("x", 1e6)+"\n", 24)))
 	restart := stopQuorum(t, cluster)
 	ctx, interrupt := context.WithCancel(t.Context())
 	ended := make(chan error)

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 // maxQueuedLines is how many lines of one source wait for the log's reader.
@@ -79,7 +81,7 @@ func (q *logQueue) close() {
 	go func() { q.lines <- queuedLine{} }()
 	select {
 	case <-q.ended:
-	case <-time.After(outputPatience):
+	case <-time.After(lineio.OutputPatience):
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 // runServer runs one with its log, and with an audit log if that has a path.
@@ -82,5 +83,5 @@ func leftTorn(path string) bool {
 		return false
 	}
 	defer func() { _ = file.Close() }()
-	return endsInsideLine(file, info.Size())
+	return lineio.EndsInsideLine(file, info.Size())
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 const (
@@ -143,6 +144,6 @@ func (cs *callerLogs) close() {
 	close(cs.stop)
 	select {
 	case <-cs.stopped:
-	case <-time.After(outputPatience):
+	case <-time.After(lineio.OutputPatience):
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 type produceFlags struct {
@@ -64,20 +65,20 @@ func (a *app) runProduce(ctx context.Context, c *tallylog.Client, topic string, 
 	if err := p.open(ctx, topic); err != nil {
 		return unwritten(err)
 	}
-	bar := newProgress("appending", fileSize(os.Stdin), a.json)
+	bar := newProgress("appending", lineio.FileSize(os.Stdin), a.json)
 	defer bar.finish()
-	p.input = newLines(io.TeeReader(os.Stdin, bar))
+	p.input = lineio.NewReader(io.TeeReader(os.Stdin, bar))
 	// A JSON object that is cut short does not parse.
-	p.input.needsEnd = flags.format == "text" && isStream(os.Stdin)
+	p.input.NeedsEnd = flags.format == "text" && lineio.IsStream(os.Stdin)
 
-	out := newSink(ctx)
+	out := lineio.NewSink(ctx)
 	err := p.run(ctx, func(line uint64, at tallylog.Position) (err error) {
 		if a.json {
 			_, err = fmt.Fprintf(out, `{"line":%d,"lane":%d,"offset":%d}`+"\n", line, at.Lane, at.Offset)
 		}
 		return err
 	})
-	if unprinted := out.flush(); err == nil && unprinted != nil {
+	if unprinted := out.Flush(); err == nil && unprinted != nil {
 		return exitWith(exitUnknown, fmt.Errorf("every line was appended, but not every position was printed: %w", unprinted))
 	}
 	return err

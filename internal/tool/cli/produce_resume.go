@@ -83,9 +83,9 @@ func (p *production) skipAppended() error {
 	// Earlier releases left blank lines of text out of the sum. No other input has both
 	// this sum and the count of lines of a run that took them in.
 	withoutBlanks := p.newSum()
-	for len(cursor) >= 8 && p.input.number < binary.BigEndian.Uint64(cursor) {
+	for len(cursor) >= 8 && p.input.Number < binary.BigEndian.Uint64(cursor) {
 		// The sum shows whether a line is the one that was appended, so no other doubt matters.
-		line, err := p.input.next()
+		line, err := p.input.Next()
 		if err != nil && line == nil {
 			break
 		}
@@ -97,12 +97,12 @@ func (p *production) skipAppended() error {
 		}
 	}
 	matches := func(key []byte) bool {
-		return bytes.Equal(cursor, cursorOf(p.sum, p.input.number, key)) || bytes.Equal(cursor, cursorOf(withoutBlanks, p.input.number, key))
+		return bytes.Equal(cursor, cursorOf(p.sum, p.input.Number, key)) || bytes.Equal(cursor, cursorOf(withoutBlanks, p.input.Number, key))
 	}
 	if p.masked = !matches(nil); p.masked && !slices.ContainsFunc(p.cursorKeys, matches) {
 		return badInputf("producer %q has appended other input, or to another topic, or to a private topic with another profile's key. "+
 			"To go on, give it the same input, topic and profile. A new name for --resume would append every line, even those that are stored", p.resume)
 	}
-	note("resuming after line %d", p.input.number)
+	note("resuming after line %d", p.input.Number)
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 const (
@@ -29,7 +30,7 @@ type production struct {
 	topic    tallylog.TopicConfig
 	client   *tallylog.Client
 	producer *tallylog.Producer
-	input    *lines
+	input    *lineio.Reader
 	// sum covers the lines taken so far. It is nil unless the run can be resumed.
 	sum hash.Hash
 	// Brokers see cursors, and could try guesses against the sum. So once it covers a private
@@ -171,8 +172,8 @@ func (p *production) send(ctx context.Context, numbers []uint64, events []tallyl
 // gather waits for one line, and takes those that have arrived with it. It returns
 // the good lines before a bad one together with the error.
 func (p *production) gather(ctx context.Context) (numbers []uint64, events []tallylog.Event, err error) {
-	for size := 0; len(events) == 0 || len(events) < sendLines && size < sendBytes && p.input.ready(); {
-		line, err := p.input.next()
+	for size := 0; len(events) == 0 || len(events) < sendLines && size < sendBytes && p.input.Ready(); {
+		line, err := p.input.Next()
 		if errors.Is(err, io.EOF) {
 			return numbers, events, err
 		}
@@ -184,10 +185,10 @@ func (p *production) gather(ctx context.Context) (numbers []uint64, events []tal
 			err = p.parse(ctx, line, &event)
 		}
 		if err != nil {
-			return numbers, events, badInputf("line %d: %w; it and later lines were not sent", p.input.number, err)
+			return numbers, events, badInputf("line %d: %w; it and later lines were not sent", p.input.Number, err)
 		}
 		addLine(p.sum, line)
-		numbers, events, size = append(numbers, p.input.number), append(events, event), size+len(line)
+		numbers, events, size = append(numbers, p.input.Number), append(events, event), size+len(line)
 	}
 	return numbers, events, nil
 }
@@ -221,7 +222,7 @@ func (p *production) parse(ctx context.Context, line []byte, e *tallylog.Event) 
 		}
 	}
 	if e.Size() > tallylog.MaxEventSize {
-		return errEventSize
+		return lineio.ErrEventSize
 	}
 	if room := tallylog.MaxEventSize - p.client.Overhead(e.Topic); e.Size() > room {
 		return fmt.Errorf("its event has %d bytes, and in this private topic encryption leaves room for %d", e.Size(), room)

@@ -5,7 +5,8 @@ import (
 
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
-	"golang.org/x/term"
+
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 // progress is a bar on standard error. A nil one shows nothing.
@@ -17,7 +18,7 @@ type progress struct {
 // newProgress returns nil unless the total is known, someone is watching, and the
 // command's data will not be printed over the bar.
 func newProgress(label string, total int64, printsData bool) *progress {
-	if total <= 0 || !isTerminal(os.Stderr) || printsData && isTerminal(os.Stdout) {
+	if total <= 0 || !lineio.IsTerminal(os.Stderr) || printsData && lineio.IsTerminal(os.Stdout) {
 		return nil
 	}
 	display := mpb.New(mpb.WithOutput(os.Stderr), mpb.WithWidth(40))
@@ -54,14 +55,4 @@ func (p *progress) finish() {
 		p.bar.Abort(true)
 		p.display.Wait()
 	}
-}
-
-func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }
-
-// fileSize is 0 for a pipe or terminal.
-func fileSize(f *os.File) int64 {
-	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
-		return info.Size()
-	}
-	return 0
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 func (a *app) proposal() *cobra.Command {
@@ -108,11 +109,7 @@ func (a *app) proposalList() *cobra.Command {
 			return a.print(map[string]any{"proposals": proposals}, func(t *table) {
 				t.row("ID", "PROPOSER", "APPROVALS", "CHANGES")
 				for _, p := range proposals {
-					var subjects []string
-					for _, d := range p.Changes {
-						subjects = append(subjects, d.Subject)
-					}
-					t.row(p.ID, p.Proposer, fmt.Sprintf("%d of %d", len(p.Approvers), p.Needed), strings.Join(slices.Compact(subjects), ", "))
+					t.row(p.ID, p.Proposer, fmt.Sprintf("%d of %d", len(p.Approvers), p.Needed), strings.Join(operator.SubjectsOf(p), ", "))
 				}
 			})
 		}),

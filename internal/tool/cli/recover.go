@@ -14,8 +14,8 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
-	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
@@ -152,11 +152,11 @@ func (a *app) recoverApply() *cobra.Command {
 			for _, name := range unlisted {
 				note("The admission of %s was in lost blocks. It is still a member, but %s", name, relist)
 			}
-			paused := era.Terms.GetPausesRetention()
-			if paused {
-				note("Retention is paused, since %s.", health.PausedRetention)
+			closed := era.Terms.GetCloses()
+			if closed {
+				note("The cluster is closed, so clients and retention wait, since %s.", identity.ClosedBecause)
 			}
-			outcome := map[string]any{"height": era.Last, "era": era.Serial, "not_taken": unheard, "repeat_revocations": unrevoked, "unlisted_newcomers": unlisted, "paused_retention": paused}
+			outcome := map[string]any{"height": era.Last, "era": era.Serial, "not_taken": unheard, "repeat_revocations": unrevoked, "unlisted_newcomers": unlisted, "closed": closed}
 			return a.print(outcome, func(t *table) {
 				t.row(fmt.Sprintf("The cluster is running again, above block %d.", era.Last))
 			})

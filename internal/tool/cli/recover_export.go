@@ -19,6 +19,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 	"github.com/tallyway/tallylog/internal/tool/salvage"
 )
 
@@ -104,7 +105,7 @@ func fillRecord(record *tallylog.Record, history *salvage.History, e lane.Event)
 }
 
 func exportTopic(ctx context.Context, history *salvage.History, reader *private.Reader, name string) error {
-	topic, out, events, unopened := history.Cluster.TopicNamed(name), newSink(ctx), 0, 0
+	topic, out, events, unopened := history.Cluster.TopicNamed(name), lineio.NewSink(ctx), 0, 0
 	emit := func(run lane.Run) error {
 		var text bytes.Buffer
 		encoder := newEncoder(&text)
@@ -129,7 +130,7 @@ func exportTopic(ctx context.Context, history *salvage.History, reader *private.
 	for number := uint32(0); number < topic.GetLanes() && err == nil; number++ {
 		err = history.Lane(ctx, lane.ID{Topic: wire.TopicID(topic.GetId()), Number: number}, emit)
 	}
-	if err := cmp.Or(err, out.flush()); err != nil {
+	if err := cmp.Or(err, out.Flush()); err != nil {
 		return err
 	}
 	doubts := history.Doubts()
@@ -155,7 +156,7 @@ type givenUpLine struct {
 }
 
 func exportGivenUp(ctx context.Context, history *salvage.History, reader *private.Reader, name string) error {
-	nameless, out, events, unopened := map[string]int{}, newSink(ctx), 0, 0
+	nameless, out, events, unopened := map[string]int{}, lineio.NewSink(ctx), 0, 0
 	before := len(history.Doubts())
 	err := history.GivenUp(func(b *batch.Batch) error {
 		var text bytes.Buffer
@@ -185,7 +186,7 @@ func exportGivenUp(ctx context.Context, history *salvage.History, reader *privat
 		_, err := out.Write(text.Bytes())
 		return err
 	})
-	if err := cmp.Or(err, out.flush()); err != nil {
+	if err := cmp.Or(err, out.Flush()); err != nil {
 		return err
 	}
 	doubts := history.Doubts()[before:]

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/tool/decimal"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 )
 
 // Main runs the command that os.Args names, and returns the exit code.
@@ -35,7 +36,7 @@ func Main() int {
 	defer a.log.close()
 	log.SetOutput(a.log) // of clients, which log from their loops too
 	cmd, err := a.root().ExecuteContextC(ctx)
-	insideLine.Lock() // for good, since a write may have been left behind
+	lineio.StopWriting()
 	if err == nil {
 		return exitDone
 	}

@@ -14,7 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/sdk/health"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/tool/lineio"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
@@ -52,15 +53,15 @@ func (v topicView) printRetention(t *table) {
 		t.row("last removed by", r.RemovedBy)
 	}
 	if r.Paused {
-		t.row("retention paused", health.PausedRetention)
+		t.row("retention paused", identity.ClosedBecause)
 	}
 	if r.HeldLane != nil {
 		t.row("held", fmt.Sprintf("lane %d has expired events that a group has not committed; tallylog status names the group", *r.HeldLane))
 	}
 	const remedy = "; free some disk, or vote for a shorter age or a smaller size of the cluster"
 	switch {
-	case r.Hold == operator.HoldExpired && r.Paused:
-		t.row("sends wait", "the disks are nearly full of expired events; resume retention")
+	case r.Paused:
+		t.row("sends wait", "the cluster is closed")
 	case r.Hold == operator.HoldExpired:
 		t.row("sends wait", "the disks are nearly full of expired events; run the groups and archivers that need them")
 	case r.Hold == operator.HoldCommits:
@@ -215,9 +216,9 @@ func readSamples(path string) (samples [][]byte, err error) {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	for in := newLines(file); ; {
+	for in := lineio.NewReader(file); ; {
 		var e tallylog.Event
-		line, err := in.next()
+		line, err := in.Next()
 		if errors.Is(err, io.EOF) {
 			return samples, nil
 		} else if err == nil && len(bytes.TrimSpace(line)) > 0 {
@@ -225,7 +226,7 @@ func readSamples(path string) (samples [][]byte, err error) {
 			samples = append(samples, e.Value)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s, line %d: %w", path, in.number, err)
+			return nil, fmt.Errorf("%s, line %d: %w", path, in.Number, err)
 		}
 	}
 }

@@ -35,12 +35,13 @@ const (
 type Console struct {
 	client *tallylog.Client
 
-	// Slices and pointers under mu are replaced, never changed, so a view may share them.
+	// Slices, pointers and proposals under mu are replaced, never changed, so a view may share them.
 	mu        sync.Mutex
 	status    answer[tallylog.Status]
 	cluster   answer[tallylog.ClusterInfo]
 	lies      []lie
 	relays    []tallylog.Problem
+	proposals map[string]proposal // by id
 	watched   *simplelru.LRU[string, *group]
 	standings map[string]standing
 	// These go by the calendar, since the steady clock stops while a machine sleeps.
@@ -104,6 +105,7 @@ func (c *Console) Watch(ctx context.Context) {
 	rounds.Go(func() { every(ctx, period/4, c.pulse) })
 	rounds.Go(func() { every(ctx, period, c.askBrokers) })
 	rounds.Go(func() { every(ctx, historyPeriod, c.askEvidence) })
+	rounds.Go(func() { every(ctx, historyPeriod, c.askProposals()) })
 	rounds.Go(func() { every(ctx, period, c.askCluster) })
 	rounds.Go(func() { every(ctx, patience, c.askRelays) })
 	rounds.Go(func() { every(ctx, period, c.forEachGroup(c.askLanes)) })

@@ -82,7 +82,9 @@ func fromAnotherSite(r *http.Request) bool {
 func (c *Console) serveView(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	query := r.URL.Query()
-	_ = json.NewEncoder(w).Encode(c.view(query.Get("group"), pickOf(query))) // fails only if the visitor has gone
+	v := c.view(query.Get("group"), pickOf(query))
+	v.placeKey(query.Get("key"))
+	_ = json.NewEncoder(w).Encode(v) // fails only if the visitor has gone
 }
 
 // pickOf picks the lane or else the worker that a query names, or nothing.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 // lateAge is the group's stall age, by which the commands go too. A group that has been deleted is never late.
@@ -50,6 +51,27 @@ func newHaltedGroup(name string, state tallylog.GroupState, lanes []lane) halted
 type standing struct {
 	late   lateGroup
 	halted haltedGroup
+	behind *behindGroup // nil unless it is
+}
+
+// behindGroup is a group that works through a backlog.
+type behindGroup struct {
+	Group string `json:"group"`
+	Lag   uint64 `json:"lag"`
+	// These two are in events a second.
+	Arriving   float64 `json:"arriving"`
+	Committing float64 `json:"committing"`
+	// LevelIn is in seconds, and is 0 if the group is not gaining.
+	LevelIn float64 `json:"level_in"`
+}
+
+// newBehindGroup gives nil for one that keeps up. So it does for one with lanes that stand still, of which rates foretell nothing.
+func newBehindGroup(g haltedGroup, info *tallylog.GroupInfo) *behindGroup {
+	backlog := operator.BacklogOf(info)
+	if backlog == (operator.Backlog{}) || g.State != tallylog.GroupActive {
+		return nil
+	}
+	return &behindGroup{g.Group, g.Lag, info.ArrivalRate, info.CommitRate, backlog.LevelIn.Seconds()}
 }
 
 // lateGroup is a group with late lanes.
@@ -85,7 +107,18 @@ func (c *Console) noteStanding(name string, info *tallylog.GroupInfo) {
 			late.Worst = &l
 		}
 	}
-	c.standings[name] = standing{late, newHaltedGroup(name, info.State(), lanes)}
+	halted := newHaltedGroup(name, info.State(), lanes)
+	c.standings[name] = standing{late, halted, newBehindGroup(halted, info)}
+}
+
+func (c *Console) behindGroups() []behindGroup {
+	all := []behindGroup{}
+	for _, name := range c.groupNames() {
+		if g := c.standings[name].behind; g != nil {
+			all = append(all, *g)
+		}
+	}
+	return all
 }
 
 func (c *Console) haltedGroups() []haltedGroup {

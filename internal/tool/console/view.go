@@ -19,11 +19,31 @@ type view struct {
 	Lies    []lie                        `json:"lies"`
 	Late    []lateGroup                  `json:"late"`
 	Halted  []haltedGroup                `json:"halted"`
+	Behind  []behindGroup                `json:"behind"`
+	// Proposals has, by id, those of the status that could be read.
+	Proposals map[string]proposal `json:"proposals"`
 	// Group is nil if the cluster has none of the name asked for.
 	Group *group `json:"group"`
 	// History is the whole group's, and Picked that of the lane or worker asked for.
-	History lists `json:"history"`
-	Picked  lists `json:"picked"`
+	History lists  `json:"history"`
+	Picked  choice `json:"picked"`
+}
+
+type choice struct {
+	lists
+	// KeyLanes has, by topic, the lane of the key asked for.
+	KeyLanes map[string]int `json:"key_lanes,omitempty"`
+}
+
+// placeKey asks the cluster nothing, and so reads no event.
+func (v *view) placeKey(key string) {
+	if key == "" || v.Cluster.Value == nil {
+		return
+	}
+	v.Picked.KeyLanes = map[string]int{}
+	for _, topic := range v.Cluster.Value.Topics {
+		v.Picked.KeyLanes[topic.Name] = tallylog.LaneOfKey([]byte(key), int(topic.Lanes))
+	}
 }
 
 type lists struct {
@@ -57,7 +77,8 @@ func (c *Console) view(name string, picked pick) view {
 	c.mu.Lock()
 	c.noteRunning()
 	woke := c.woke
-	v := view{Now: time.Now(), Status: c.status.aged(woke), Cluster: c.cluster.aged(woke), Lies: c.lies, Late: c.lateGroups(), Halted: c.haltedGroups(), Group: c.show(name)}
+	v := view{Now: time.Now(), Status: c.status.aged(woke), Cluster: c.cluster.aged(woke), Lies: c.lies, Proposals: c.proposals, Group: c.show(name)}
+	v.Late, v.Halted, v.Behind = c.lateGroups(), c.haltedGroups(), c.behindGroups()
 	if s := v.Status.Value; s != nil {
 		v.Status.Value = new(*s)
 		v.Status.Value.Problems = append(slices.Clip(s.Problems), c.relays...)
@@ -66,7 +87,7 @@ func (c *Console) view(name string, picked pick) view {
 	if g := v.Group; g != nil {
 		g.Lanes = g.Lanes.aged(woke)
 		moves, rejected := g.olderMoves.before(g.moves, moveTime), g.olderRejected.before(g.rejected, rejectionTime)
-		v.History, v.Picked = newLists(moves, rejected, pickAll), newLists(moves, rejected, picked)
+		v.History, v.Picked.lists = newLists(moves, rejected, pickAll), newLists(moves, rejected, picked)
 	}
 	return v
 }

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"encoding/hex"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -50,4 +51,13 @@ func ClusterHistory(ctx context.Context, client *tallylog.Client) ([]AppliedChan
 		history = append(history, AppliedChange{p, change.Before.GetVersion(), change.Height, time.Unix(0, change.Time).UTC()})
 	}
 	return history, nil
+}
+
+// SubjectsOf names what a proposal changes, as in "topic payments".
+func SubjectsOf(p *tallylog.Proposal) []string {
+	subjects := []string{}
+	for _, d := range p.Changes {
+		subjects = append(subjects, d.Subject)
+	}
+	return slices.Compact(subjects)
 }

@@ -90,7 +90,7 @@ type TopicRetention struct {
 	Hold Hold `json:"hold,omitempty"`
 	// HeldWriters are members whose sends wait even with no Hold, for what they have added to BesideBytes.
 	HeldWriters []string `json:"held_writers,omitempty"`
-	// Paused is set from a recovery that may have lost votes, until members resume retention.
+	// Paused is set from a recovery that may have lost votes, until members reopen the cluster.
 	Paused bool `json:"paused,omitempty"`
 }
 

@@ -2,6 +2,7 @@ package salvage_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/client/survey"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -48,8 +50,14 @@ func start(t *testing.T, rules uint32, edits ...func(*wire.Cluster)) *stopped {
 
 func (s *stopped) open() (p *producer.Producer) {
 	core, _ := s.Client(0, identity.Producer)
-	producer.Open(producer.Config{Client: core}, time.Minute, func(opened *producer.Producer, _ error) { p = opened })
-	s.Await("the producer opens", 5*time.Second, func() bool { return p != nil })
+	closed := false
+	producer.Open(producer.Config{Client: core}, time.Minute, func(opened *producer.Producer, err error) {
+		p, closed = opened, errors.Is(err, client.ErrAwaitsReopening)
+	})
+	if s.Await("the producer opens", 5*time.Second, func() bool { return p != nil || closed }); closed {
+		s.Reopen()
+		return s.open()
+	}
 	return p
 }
 

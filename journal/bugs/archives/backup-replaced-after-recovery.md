@@ -1,7 +1,5 @@
 # An archiver replaced a backup that had the last copy of events
 
-This is row 1.1 of the list of known faults.
-
 **How it showed.** After a recovery from an older backup, an archiver with an empty `--backup-dir` replaced the newer backup in S3, and 50 acknowledged events were gone. A newly founded cluster's archiver replaced the old cluster's backup in the same way.
 
 **Cause.** Only the local folder was asked whether a recovery had cut it. A list in the bucket that could not be read counted as no backup.

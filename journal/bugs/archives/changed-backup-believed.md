@@ -1,7 +1,5 @@
 # A broker believed a changed backup
 
-This is row A2 of the list of known faults.
-
 **How it showed.** A broker started on a backup whose checkpoint, blocks, chapters, extracts or bundles had been changed, and their checksums mended.
 
 **Cause.** A restore only relabelled the folder.

@@ -23,7 +23,7 @@
 
 ## Sampling fronts was not enough
 
-This is row A1 of the list of known faults, which a model took from this file. Damage behind a step's front was never found, and a single lost step could take days.
+A model found this by reading this entry. Damage behind a step's front was never found, and a single lost step could take days.
 
 **Fix.** The archiver reads each step whole about two minutes before its age or the topic's size would release it. Parts share that work. It also goes round all that brokers keep at 256 KiB a second, and `--until-end` reads them all. An independent tester of the fix (a model) found that a step on a bad sector stayed claimed. Such a step is now stored again, and claims are taken back if a kept step cannot be read twice in a row.
 

@@ -1,7 +1,5 @@
 # A copy from a damaged archive spoilt a sound one
 
-This is row 1.6 of the list of known faults.
-
 **How it showed.** The copy failed, but had given the target a head that named a missing step, or had deleted its sound indexes.
 
 **Cause.** Faults of the source were noted, and the head was stored all the same. A failed read of the target counted as a missing step.

@@ -1,7 +1,5 @@
 # A copy hid the target's steps
 
-This is row 1.5 of the list of known faults.
-
 **How it showed.** A copy from an archive that began later, onto a damaged head, hid the first 3,600 events, and every command succeeded. A copy from one that ended sooner hid the last 4,000. After a recovery, a copy replaced the only head that led to given-up steps. And steps that were copied into an archive that began later could never be read there.
 
 **Cause.** Only its head leads to an archive's steps. A copy took a damaged head for none, did not compare where the two archives end, and no archiver looked below its first step.

@@ -1,7 +1,5 @@
 # A backup's damaged piece was never stored again
 
-This is row 1.3 of the list of known faults.
-
 **How it showed.** After one bit of a piece had flipped, later runs and `verify` succeeded, and `restore` failed.
 
 **Cause.** A run looked only at a piece's length, and `verify` read no backup.

@@ -1,7 +1,5 @@
 # With few archives listed, liars could release events
 
-This is row A4 of the list of known faults.
-
 **How it showed.** With up to 2f archives listed, a topic past its size waited for at most f claims, which could all be false, while an honest archive was behind.
 
 **Cause.** It waited for all but f, and at least one.

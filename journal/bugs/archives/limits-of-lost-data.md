@@ -1,6 +1,6 @@
 # Damage that is everywhere cost more than it must
 
-These are row A5, and the clauses of rows A6 and A7 on lost data, of the list of known faults. [The decision](../../decisions/lost-data.md) has the design. **The last two sections are open.**
+[The decision](../../decisions/lost-data.md) has the design. **The last two sections are open.**
 
 **Found by** a model that read the journal for admitted faults.
 
@@ -32,6 +32,8 @@ That fix at first [missed a bundle that was alone in its file](../disks/damaged-
 
 **Tests.** `TestABundleThatIsInNoChapterYetIsSplicedToo`, which was marked, `TestSuchABundleOutlivesDamageToEachCopysLabel` and `TestSuchABundleIsSplicedFromStoresThatHaveEachStartedAlone`.
 
+It also missed damage in a frame's tag or length. A start now takes half of a tag's bytes for the tag, where a frame is due. If the length gives no bundle with the label's hash, it measures the batches instead. `TestSuchABundleOutlivesDamageToEachCopysTag`, which was marked, and `TestSuchABundleOutlivesDamageToEachCopysLength` show that.
+
 **Cost.** A frame that a power loss tore keeps its space, and `inspect` names it until the next checkpoint. Bundles are spliced one at a time, a few seconds apart.
 
 ## A chapter that is lost everywhere
@@ -59,7 +61,7 @@ No fix of these was built.
 | What happens | Marked test | What a fix would take |
 |---|---|---|
 | Sound events must be voted lost if their chapter has more than a bit wrong in the same place everywhere | `TestEventsOutliveTheSameDamageInEveryCopyOfTheirChaptersIndex` | Parity in each chapter's file, which is a new format |
-| A bundle that is in no chapter yet is lost if every copy is damaged in the first 12 bytes of its frame, and all brokers restart | `TestSuchABundleOutlivesDamageToEachCopysTag` | A search for frames with nearly the right tag |
+| A bundle that is in no chapter yet is lost if every copy has lost over half of its frame's tag, and all brokers restart | `TestSuchABundleOutlivesTheLossOfEachCopysWholeTag` | A way to tell such a frame from one that was left in a file which is being used again |
 | At most 6,000 ranges can be voted lost, and a lost chapter takes one for each lane that grew in it | `TestAnyNumberOfRangesCanBeVotedLost` | A list outside the configuration, which every proposal, checkpoint and archive's head carries whole |
 | After a restore from one backup, an extract of earlier rules with lost events stays at that broker | `TestAnEarlierRulesExtractWithLostEventsSpreadsFromTheOnlyBackup` | A second vote, on its hash. Running hashes prove its events, but not their heights or signatures, so a liar that claimed the only copy could forge those |
 

@@ -1,7 +1,5 @@
 # A lost step stopped searches and expiry that did not need it
 
-This is row 1.8, with the first clause of row A7, of the list of known faults.
-
 **How it showed.** One missing step that was past its age stopped the archive's expiry, its claims, and so the topic's retention. A search failed on any lost step that it probed.
 
 **Cause.** Expiry read each step for its date, and the search gave up at the first fault.

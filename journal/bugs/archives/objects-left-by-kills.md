@@ -1,7 +1,5 @@
 # Killed archivers leave objects that nothing names
 
-This is a clause of row A7 of the list of known faults.
-
 **How it showed.** Kills left notes, small indexes and pieces of backups for ever.
 
 **Cause.** Each is stored before the head or list that names it.

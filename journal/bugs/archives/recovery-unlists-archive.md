@@ -20,7 +20,7 @@
 
 **Cost.** Nearly every recovery now takes one more vote, and disks fill until then. Clusters under earlier rules keep the fault.
 
-**What is left.** A lost vote that took a reader or writer off a list, banned a member or paused a group removes no event. It [must still be repeated by hand](../recovery/lost-bans-and-pauses.md).
+**What is left.** A lost vote that took a reader or writer off a list, banned a member or paused a group removes no event. The pause has since become [a closure of the whole cluster](../../decisions/reopening.md), which covers those, and its command is now `cluster reopen`.
 
 **Why an archiver cannot mend it.** No remaining broker has those blocks, and to list an archive takes a quorum's vote, so neither one archiver nor one signer may put it back. To refuse would stop the archiver's other topics, for a list that members may not want back. An archiver that never stored a head under that listing cannot warn.
 

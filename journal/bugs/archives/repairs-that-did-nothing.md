@@ -1,7 +1,5 @@
 # The remedies did nothing for an unlisted topic's head, or for a first tile
 
-This is row 1.11 of the list of known faults.
-
 **How it showed.** With an unlisted topic's head deleted, the archiver succeeded and made none. A copy from an archive that began earlier did not mend a missing tile.
 
 **Cause.** Brokers attest no step that retention has removed, so such a head cannot be made again. And the tile in which an archive begins has zeros for earlier steps, so no other archive has that object.

@@ -1,7 +1,5 @@
 # A restore failed beside a healthy archiver, and was not durable
 
-This is row 1.9, with the part of row 6.2 on `archive restore`, of the list of known faults.
-
 **How it showed.** A restore that outlasted one freshening failed with "no such object". A power cut just after a restore took its folder away. And a `--backup-dir` with `lost+found` was never uploaded.
 
 **Cause.** The archiver deletes the pieces of the list that the restore had read. The restore synced files but no folder. The upload took every entry for a file.

@@ -1,6 +1,6 @@
 # One stopped archiver held events that it had stored
 
-[The fix of row A1](claims-outlived-lost-steps.md#a-claim-stood-while-nobody-watched) of the list of known faults caused this.
+[An earlier fix](claims-outlived-lost-steps.md#a-claim-stood-while-nobody-watched) caused this.
 
 **How it showed.** Events that every archive had claimed stayed past their age, or in a deleted topic, for as long as one archiver was stopped.
 

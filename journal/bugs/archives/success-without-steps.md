@@ -1,7 +1,5 @@
 # An archive without its steps answered with success
 
-This is row 1.7 of the list of known faults.
-
 **How it showed.** An archive with no step gave no events and no error for a span that had had 300. `run --until-end` ended well with 19 of 24 lost steps still missing. An emptied archive of an idle topic had its archiver wait for ever in silence.
 
 **Cause.** Only a step could say where the archive starts, and a run's end did not look at the loss that its head named.

@@ -1,7 +1,5 @@
 # Two archivers left no backup, and both succeeded
 
-This is row 1.2 of the list of known faults.
-
 **How it showed.** One archiver's list was slow to land. A second stored a later backup and deleted the first's pieces, and the first then replaced its list and deleted the second's.
 
 **Cause.** The last writer of one object won, and each deleted what the list before its own had named.

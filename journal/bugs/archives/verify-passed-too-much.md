@@ -1,7 +1,5 @@
 # Verify passed a shorter archive, and an old one
 
-This is row A3 of the list of known faults.
-
 **How it showed.** Without `--archived-by`, it passed an archive that a member who was listed later had signed in place of the owner's. Without `--through`, it passed a copy of any age.
 
 **Cause.** Both checks were options.

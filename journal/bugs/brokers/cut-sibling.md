@@ -66,7 +66,7 @@ See `TestSilentLinksBetweenSiblingsStopDeliveriesForAboutASecond`. It was not ru
 
 ## A consumer waited for one more status
 
-This is part of row B8 of the list of known faults. Where a third store reaches both ends of the cut, an event still took 1.7 s in about one seed of twelve, and 1.1 s in the others.
+Where a third store reaches both ends of the cut, an event still took 1.7 s in about one seed of twelve, and 1.1 s in the others.
 
 When the two stores stopped serving, a worker lost all its sources, and had new connections within 30 ms. But a source that was dropped rests for 100 ms, and the worker looked for sources again only at the next status, 750 ms later. It now also looks when the rest is over. See `TestAConsumerWhoseConnectionsAllEndTogetherWaitsForNoFurtherStatus`. That costs nothing, and was not run with real processes.
 
@@ -74,4 +74,4 @@ When the two stores stopped serving, a worker lost all its sources, and had new 
 
 ## Still over a second
 
-This is open, and is row D17 of the list of known faults. The manual gives a store's fault under a second, and these cuts still cost a little more. `TestSilentLinksBetweenSiblingsStopDeliveriesForUnderASecond` is marked.
+This is open. The manual gives a store's fault under a second, and these cuts still cost a little more. `TestSilentLinksBetweenSiblingsStopDeliveriesForUnderASecond` is marked.

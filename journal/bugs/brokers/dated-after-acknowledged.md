@@ -12,4 +12,4 @@
 
 **Cost.** Clocks that are slow or lying at all but f of a block's reporters can date events up to a second early.
 
-**Found by** the test that all ways of reading agree. It belongs to row G1 of the list of known faults.
+**Found by** the test that all ways of reading agree.

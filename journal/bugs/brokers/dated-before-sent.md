@@ -18,6 +18,6 @@ A lying leader can still date an eager bundle about a second early, since no fol
 
 **Cost.** Clocks that are fast or lying at f+1 brokers can now date events up to a second late. Across sites, blocks wait for as long as the leader's clock is further ahead than a message takes, until [bundles need reports again](../../decisions/eager-bundles.md#what-it-can-cost).
 
-**Found by** the audit, whose bound was then widened. It is row G1 of the list of known faults.
+**Found by** the audit, whose bound was then widened.
 
 A date that is a second early across sites has since moved from the known issues to [the manual](../../decisions/limits.md#a-second-list).

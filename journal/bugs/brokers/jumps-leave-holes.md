@@ -1,6 +1,6 @@
 # Brokers that jumped in turn could all lack the same events
 
-**How it showed.** It was read, and not seen on real processes. This is a clause of row B4 of the list of known faults.
+**How it showed.** It was read, and not seen on real processes.
 
 **Cause.** A broker that is still executing jumps to a checkpoint only if n-f peers are whole up to it. Their reports tell of missing chapters, and not of missing bundles, and after a jump the chapters come first.
 

@@ -1,6 +1,6 @@
 # Liars were said to make an honest leader resign
 
-This is part of row B9 of the list of known faults. A model found it by reading [how the leader is placed](../../decisions/placing-the-leader.md#a-crowded-machine-counts-as-far).
+A model found it by reading [how the leader is placed](../../decisions/placing-the-leader.md#a-crowded-machine-counts-as-far).
 
 **What was run.** That page tells of a first remedy for crowded machines, under which liars could unseat a leader by putting a queue on its links. The remedy had been replaced by the fifth release. `TestQueuesOnALeadersLinksDoNotMakeItResign` and `TestLiarsCannotUnseatACentralLeader` play that attack and forged pongs, and both pass. So it is refuted for anything that liars say, or do to links.
 

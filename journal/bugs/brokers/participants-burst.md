@@ -1,7 +1,5 @@
 # A participant got a burst of 2 MiB at every relay, whatever its allowance
 
-This is row S8 of the list of known faults.
-
 **How it showed.** One that was allowed 128 KiB a second sent 19 MB in 10 s, by moving between relays.
 
 **Cause.** Its rate followed its allowance, and its burst was that of a voter's guests.

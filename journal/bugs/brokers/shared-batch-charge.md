@@ -32,7 +32,7 @@ It only compared the tests with their first form, and found them as strict. No n
 
 ## Under the sixth rules
 
-That remainder is row B10 of the list of known faults. The hashes are now kept beside the size, like [a ledger that no event has matched](../groups/reader-erases-topic.md), and count only once the disks are short. So a writer still cannot fill them. `TestAQuietTopicLosesNothingToSendsThatItSharesWithABusyOne` fails without this, and shows both halves. `TestAQuietTopicOutlivesTheBusyOneBesideIt` had required the loss, and now forbids it.
+The hashes are now kept beside the size, like [a ledger that no event has matched](../groups/reader-erases-topic.md), and count only once the disks are short. So a writer still cannot fill them. `TestAQuietTopicLosesNothingToSendsThatItSharesWithABusyOne` fails without this, and shows both halves. `TestAQuietTopicOutlivesTheBusyOneBesideIt` had required the loss, and now forbids it.
 
 ## On short disks
 

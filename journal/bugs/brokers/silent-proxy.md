@@ -1,7 +1,5 @@
 # A silent proxy is noticed after 10 s, not 3
 
-This is row D16 of the list of known faults.
-
 **How it shows.** A caller behind a proxy that stays open and passes nothing on keeps its connection for 10 s. An idle connection first waits 25 s to ask, and so lasts up to 35 s.
 
 **The cause.** A server sends a sign of life only when it is asked, and at most every 3 s, so a caller has to wait for several of those.

@@ -1,6 +1,6 @@
 # Delays stay high for over ten seconds after a power loss
 
-This is open. It is the third goal of row T7 of the list of known faults.
+This is open.
 
 **How it showed.** In `TestOverloadPasses/PowerLoss`, every server loses power for 5 s under load, beside liars. Delays must be normal 10 s after the power returns. The test plays one seed, which had come to pass, so the goal was taken for met. Two fixes to blocks' dates then moved that seed to 10.01 and 10.47 s.
 

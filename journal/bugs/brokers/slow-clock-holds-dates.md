@@ -24,4 +24,4 @@ That is the option that was rejected above, cut down to where nothing else can t
 
 **Tests.** `TestAClockThatIsBehindTheLastBlockHoldsNoDateBack` failed before the fix, and `TestLiarsThatSeemBothBehindAndAheadCountOnce` guards it. `TestAfterAnOutageSlowClocksInABareQuorumHoldNoDateBack` failed before the second, by 9.5 s. `TestFourFastClocksOfSevenMoveNoDate` and `TestThreeBrokersThatComeBackWithFastClocksMoveNoDate` guard that. `TestAfterMostRestartTwoSlowClocksInABareQuorumHoldNoDateBack` failed before the third. It used to ask for a true date from the bare quorum, and now asks for no bundle until the doubt ends, and a true date then. `TestWrongClocksStopNoBundleWhileBlockTimeIsRight` and `TestSlowLinksAreNotTakenForWrongClocks` guard that.
 
-**Found by** an independent tester of the core (a model), on real processes. It is the second part of row B10 of the list of known faults.
+**Found by** an independent tester of the core (a model), on real processes.

@@ -1,6 +1,6 @@
 # Three hangs that were each seen once
 
-This is row B6 of the list of known faults. The models that built the lab, the manual's tests and recovery each saw one, and none kept a log. All three were tried again on real processes, on five cores that other tests were using too.
+The models that built the lab, the manual's tests and recovery each saw one, and none kept a log. All three were tried again on real processes, on five cores that other tests were using too.
 
 | What was seen | What was run | Result |
 |---|---|---|

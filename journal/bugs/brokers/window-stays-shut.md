@@ -1,6 +1,6 @@
 # The credit window could stay shut when syncs slowed down
 
-**How it showed.** In the model, trips went from 20 to 75 ms beside one, two or three busy members. A minute later those still got only 34 to 72% of what they offered. This is row B3 of the list of known faults. A sweep of 17 delays and seven loads found the case.
+**How it showed.** In the model, trips went from 20 to 75 ms beside one, two or three busy members. A minute later those still got only 34 to 72% of what they offered. A sweep of 17 delays and seven loads found the case.
 
 **Cause.** Only a probe tells a slower trip from a queue. It began only at a delay past what the window allows, but one just under that leaves no room to grow, so any loss lasts. It also needed f+1 members that send.
 
@@ -38,7 +38,7 @@ Four runs on real processes showed nothing either way. They had nine cores of a 
 
 ## Two tests that had been eased
 
-This is row T4. Their sync time had been doubled to 80 ms, and is 40 again.
+The tests' sync time had been doubled to 80 ms, and is 40 again.
 
 `TestProducersAreToldToWaitBehindTheirOwnMembersBacklog` then failed. Results were 121 ms apart, and the word that is promised every 100 ms waited for the relay's next tick. It now has an alarm. My first fix sent it at the tick before. That was more frames, and `TwiceTheLinks` lost lanes in 2 seeds of 24, the test's among them. With neither fix it loses lanes in 1 of 24, at seed 23, so that fault is older.
 

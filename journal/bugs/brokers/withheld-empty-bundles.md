@@ -36,7 +36,7 @@ It only compared the tests with their first form, and found them as strict. No n
 
 ## With sixteen stores
 
-This is a clause of row B4 of the list of known faults, which a model found by reading this entry. With sixteen stores each, the member that was left out had executed 122 of 294 blocks after the flood's first 6 s.
+A model found this by reading this entry. With sixteen stores each, the member that was left out had executed 122 of 294 blocks after the flood's first 6 s.
 
 A member's small bundles are now also read no faster than three quarters of what f+1 members with the most stores supply. Lowering the rate alone left it at 148 of 192, so the burst falls with it. The test's case "the same with most stores" failed before.
 

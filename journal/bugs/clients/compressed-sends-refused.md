@@ -1,7 +1,5 @@
 # Legal sends were refused when a compressed topic turned private
 
-This is row 3.10 of the list of known faults.
-
 **How it showed.** Sends that waited through the change were refused as over a limit, and the producer ended. A single send of 12 MiB was also taken, if it compressed well.
 
 **Cause.** Sends were limited and joined by their compressed sizes. Encrypting a batch again unpacks it.

@@ -1,6 +1,6 @@
 # A vote of loss moved a cut back
 
-This is row 1.13 of the list of known faults. An independent tester of lost data (a model) found it.
+An independent tester of lost data (a model) found it.
 
 **How it showed.** A cut was at offset 8. After the extract with offsets 4 to 7 was voted lost, the same time gave 4. `consume --until` then said nothing of the loss, and `group wait` succeeded early.
 

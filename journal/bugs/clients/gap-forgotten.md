@@ -1,6 +1,6 @@
 # A held lane forgot the part of a gap that it had yet to receive
 
-An independent tester of clients (a model) found it. It has no row in the list of known faults.
+An independent tester of clients (a model) found it.
 
 **How it showed.** After `Peek(5000)`, `CommitPast` with the gap below 5,000, and `Commit(5001)`, the group had passed 4,746 events that nobody handled and that were not listed as rejected.
 

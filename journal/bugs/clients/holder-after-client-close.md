@@ -1,6 +1,6 @@
 # `Holder.Close` gave an error of neither class once its client was closed
 
-An independent tester of clients (a model) found it. It has no row in the list of known faults.
+An independent tester of clients (a model) found it.
 
 **How it showed.** After `Client.Close`, it gave a bare `ErrClosed`, where any failure should match `ErrFenced` or `ErrUnknown`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Sends that waited for room had no order. Each acknowledged batch freed about 128 KiB, and small sends filled that before 1 MB was ever free.
 
-**Fix.** Sends that find no room stand in a line, and while the first of them waits, later sends join the line too (`producer_line.go`). A send that is over a limit is still refused at once. With the tester's program on such a link, the large send then took 0.1 to 0.4 s in four tries.
+**Fix.** Sends that find no room stand in a line, and while the first of them waits, later sends join the line too (`sdk/blocking/line.go`). A send that is over a limit is still refused at once. With the tester's program on such a link, the large send then took 0.1 to 0.4 s in four tries.
 
 **Test.** `TestLaterSendsDoNotTakeTheRoomThatOneWaitsFor`.
 

@@ -6,4 +6,4 @@
 
 **Fix:** until it has caught up, a broker refuses an unknown member without blaming the certificate, so the client goes on dialling. `TestABrokerThatIsCatchingUpDoesNotBlameACertificateOfAnUnknownMember` covers that verdict. The whole restart was not reproduced.
 
-**The rest, row R6 of the list of known faults.** That covered admissions, and voters' new CAs. A participant is found by its name, so its new CA was still blamed, and so was a ban that had been lifted. Neither is now. `TestABrokerThatIsCatchingUpDoesNotBlameANewCAOrALiftedBan` shows it. The cost is that a banned client is told only once a quorum have caught up.
+**The rest.** That covered admissions, and voters' new CAs. A participant is found by its name, so its new CA was still blamed, and so was a ban that had been lifted. Neither is now. `TestABrokerThatIsCatchingUpDoesNotBlameANewCAOrALiftedBan` shows it. The cost is that a banned client is told only once a quorum have caught up.

@@ -1,6 +1,6 @@
 # A read failed though f+1 brokers had its events, if one was behind
 
-This is row 3.11 of the list of known faults. An independent tester of reads (a model) found it.
+An independent tester of reads (a model) found it.
 
 **How it showed.** Three brokers of seven were up, and all had a topic's ten events. One had been paused while another topic grew. `consume --offset 0 --count 10` printed nothing, and said that too few brokers had answered.
 

@@ -1,6 +1,6 @@
 # Readers shunned a voter that was yet to leave
 
-An independent tester who checked a record of clients' requests (a model) found it. It has no row in the list of known faults.
+An independent tester who checked a record of clients' requests (a model) found it.
 
 **How it showed.** A swap waited for a candidate that had not started. With only f+1 brokers up, of which the leaver was one, a read by offsets got nothing.
 

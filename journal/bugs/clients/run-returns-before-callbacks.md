@@ -1,6 +1,6 @@
 # `Run` returned before its last callbacks
 
-This is row G8 of the list of known faults, which came from the journal. An independent tester of clients (a model) showed the case of `OnLoss`.
+This was found by reading the journal. An independent tester of clients (a model) showed the case of `OnLoss`.
 
 **How it showed.** When a leave timed out, `Run` returned before `OnLoss` had been called for its lanes, so a program that then exited never heard of them.
 

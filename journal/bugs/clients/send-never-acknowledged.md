@@ -18,7 +18,7 @@ A second try ran producers on real sockets, through a proxy that hides their pro
 
 ## A relay that reads slowly on purpose
 
-This is part of row B9 of the list of known faults, which a model found by reading this entry.
+A model found this by reading this entry.
 
 **How it showed.** Another member's relay read at 200 KiB/s, and so held a guest's batch for 5 s, though the guest's link had no limit.
 

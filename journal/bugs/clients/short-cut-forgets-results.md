@@ -16,7 +16,7 @@ Taking from the largest session first was rejected on paper, since that is often
 
 ## Results that others still await
 
-That last case is part of row B7 of the list of known faults, which a model found by reading this entry. The quietest session gave way first, however little it held, so one result of 50 bytes was lost to make room for others of 200 KB.
+A model found this by reading this entry. The quietest session gave way first, however little it held, so one result of 50 bytes was lost to make room for others of 200 KB.
 
 Under version 6 of the rules, each session that has results keeps an even share of three quarters of the room. That is 120 KiB among 50 sessions, and 1.2 KiB among 5,000. Only what lies beyond a share gives way, in the same order as before. `TestResultsThatOthersAwaitDoNotDisplaceThoseOfAProducerThatIsCutOff` failed before. It costs nothing but the vote.
 

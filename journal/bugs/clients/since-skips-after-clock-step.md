@@ -1,6 +1,6 @@
 # A read from a time skipped events after clocks were set back
 
-An independent tester who checked a record of clients' requests (a model) found it. It has no row in the list of known faults.
+An independent tester who checked a record of clients' requests (a model) found it.
 
 **How it showed.** All clocks were 20 s fast when `consume --since` began. Once they were put right, the running read silently passed 52 of 97 acknowledged events, though a second read from the same time gave them all.
 

@@ -1,6 +1,6 @@
 # `status` listed a proposal that had been applied
 
-**How it showed.** For about a second after a vote, in one of five. This was known issue 8, and a clause of row R9 of the list of known faults.
+**How it showed.** For about a second after a vote, in one of five.
 
 **Cause.** A broker answered from figures that it sums up once a second. A vote's result also needs only f+1 brokers, and as many others may not have executed it.
 

@@ -1,6 +1,6 @@
 # The audit log had no line for a pause or a recovery
 
-**How it showed.** `group pause`, `group resume` and `recover apply` left only lines about connections. This is row 5.6 of the list of known faults.
+**How it showed.** `group pause`, `group resume` and `recover apply` left only lines about connections.
 
 **Cause.** The log knew only requests that change the configuration, and a recovery is no request.
 

@@ -10,4 +10,4 @@ The promise is that the check fails at any problem that is listed, and a model t
 
 It now fails for a relay that does not answer or whose certificate ends soon, and if the list cannot be had. `--skip-relays` is for a machine behind the firewall. The script `health` tests both. The cost is that the check fails after a relay has been stopped, until the cluster forgets it about 30 s later.
 
-A member with stores and no standalone relay was still listed without failing the check. That is row D24 of the list of known faults. It also hid a dead relay once the cluster had forgotten it. The exception is now gone, and `TestTheCheckFailsAtEveryProblemThatIsListed` failed before. The cost is that such a member fails every member's check, unless they pass `--skip-relays`.
+A member with stores and no standalone relay was still listed without failing the check. It also hid a dead relay once the cluster had forgotten it. The exception is now gone, and `TestTheCheckFailsAtEveryProblemThatIsListed` failed before. The cost is that such a member fails every member's check, unless they pass `--skip-relays`.

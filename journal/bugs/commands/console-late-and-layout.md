@@ -1,6 +1,6 @@
 # The console had its own idea of late, and misleading controls
 
-**How it showed.** It called lanes late after 5 s, where the commands go by the stall age. Its Pause button left old data in colour, and read like a paused group. A long group name overflowed a phone's page, and the links to the next lane moved under the mouse. This is row 5.8 of the list of known faults.
+**How it showed.** It called lanes late after 5 s, where the commands go by the stall age. Its Pause button left old data in colour, and read like a paused group. A long group name overflowed a phone's page, and the links to the next lane moved under the mouse.
 
 **Cause.** The 5 s were meant to show a patient group's trouble early. The panel took its height, and the links their places, from their text.
 

@@ -1,6 +1,6 @@
 # The console served any machine, with no login
 
-**How it showed.** With `--listen` on another address than loopback, whoever could connect saw members, groups, workers' errors and rejections. This is row S5 of the list of known faults.
+**How it showed.** With `--listen` on another address than loopback, whoever could connect saw members, groups, workers' errors and rejections.
 
 **Cause.** The console knows its visitor only by asking the kernel, which works on loopback alone. Elsewhere it skipped the check.
 

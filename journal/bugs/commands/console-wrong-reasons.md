@@ -1,6 +1,6 @@
 # The console called a paused group healthy, and gave wrong reasons
 
-**How it showed.** A wholly paused group was "Healthy". A lane that was paused, or waited for its parent, read "It waits for an owner" in green. An overtaken group seemed only to lack workers, and an unheard worker "reports no error". This is row 5.4 of the list of known faults.
+**How it showed.** A wholly paused group was "Healthy". A lane that was paused, or waited for its parent, read "It waits for an owner" in green. An overtaken group seemed only to lack workers, and an unheard worker "reports no error".
 
 **Cause.** The console copies a group's description field by field, and left out those that came after it.
 

@@ -1,6 +1,6 @@
 # Dead stores halted appends, and the other members had no alert
 
-**How it showed.** With two of four members' stores dead, `status` reported no quorum, while `voters_with_room` stayed 4 and no alert was pending. With one member's dead, `TallylogNoSpareFaults` stayed silent. This is row 5.2 of the list of known faults.
+**How it showed.** With two of four members' stores dead, `status` reported no quorum, while `voters_with_room` stayed 4 and no alert was pending. With one member's dead, `TallylogNoSpareFaults` stayed silent.
 
 **Cause.** The metrics had a rule of their own for who counts, which knew of full disks and nothing else. [An earlier fix](../disks/alerts-beside-full-disks.md) had added that one case. `relay_trip_seconds` counted only trips that ended. `doctor` had a third list of checks, without disks, history, groups or archives.
 

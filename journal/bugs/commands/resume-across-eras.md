@@ -1,6 +1,6 @@
 # After a recovery, `produce --resume` refused its own input
 
-This is row 3.3 of the list of known faults. An independent tester of clients (a model) found it.
+An independent tester of clients (a model) found it.
 
 **How it showed.** On a private topic, a run that resumed after a recovery was told that it had other input, and to take a new name. That advice stored every earlier line twice.
 

@@ -1,6 +1,6 @@
 # `safe-to-stop` said yes beside a store that was cut off
 
-**How it showed.** A firewall cut a member's only store off from the other members, and not from its broker. `safe-to-stop --wait` for another member said yes within a minute, in 10 of 13 runs, and appends then failed. An empty name got a yes too, once a seat was closed. This is row 5.1 of the list of known faults.
+**How it showed.** A firewall cut a member's only store off from the other members, and not from its broker. `safe-to-stop --wait` for another member said yes within a minute, in 10 of 13 runs, and appends then failed. An empty name got a yes too, once a seat was closed.
 
 **Cause.** Health knew only the links that carry votes. It saw a cut in those that carry events by the age of the last executed block, and a broker that gets no events keeps up while none are sent, and after each jump to a checkpoint. A closed seat's name is empty. `Status.SafeToStop` said yes for any unknown id.
 

@@ -16,7 +16,7 @@
 
 ## A kill stopped the other workers
 
-This is part of row G4 of the list of known faults. A file now carries an extended attribute during each write. A worker that finds part of a line with that mark, under the lock, knows that a worker left it, and removes it. Any other part is refused as before, and so is one on a file system that has no such attributes. `TestAWorkerGoesOnOnceAnotherIsKilledInsideALineOfTheirFile` and `TestALongPartIsRemovedFromAFileThatIsNotAppendedTo` fail without this.
+A file now carries an extended attribute during each write. A worker that finds part of a line with that mark, under the lock, knows that a worker left it, and removes it. Any other part is refused as before, and so is one on a file system that has no such attributes. `TestAWorkerGoesOnOnceAnotherIsKilledInsideALineOfTheirFile` and `TestALongPartIsRemovedFromAFileThatIsNotAppendedTo` fail without this.
 
 The mark was first the sticky bit, as for a pipe. But to set that rewrites the whole mode, and an independent tester of the fix (a model) saw it undo 8 of an operator's 3,000 changes. `TestAWorkerLeavesItsFilesModeAlone` guards against that.
 

@@ -1,6 +1,6 @@
 # `store safe-to-stop --wait` gave up while the broker restarted
 
-**How it showed.** It exited with 2, and said that a draining store was neither listed nor connected. This is row 5.7 of the list of known faults.
+**How it showed.** It exited with 2, and said that a draining store was neither listed nor connected.
 
 **Cause.** Only its broker knows of an unlisted store. [An earlier fix](../disks/store-unknown-at-restart.md) covered a broker that was starting, and not one that was down, or that voted before the store had dialled again.
 

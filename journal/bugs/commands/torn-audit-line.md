@@ -6,7 +6,7 @@ The writer now ends such a part first. Cutting it off instead could race with a 
 
 ## Floods and restarts
 
-This is row S9 of the list of known faults, which a model found by reading the journal.
+A model found this by reading the journal.
 
 A start now looks at the file's last byte, and ends a part that an earlier run left. The audit log's script has that case.
 

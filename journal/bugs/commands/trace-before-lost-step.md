@@ -10,4 +10,4 @@
 
 **Cost.** None. No attempt failed.
 
-**Found by** an independent tester of reads (a model), on real processes. It is the rest of row 1.14 of the list of known faults.
+**Found by** an independent tester of reads (a model), on real processes.

@@ -10,6 +10,6 @@
 
 **Cost.** A trace takes one more search for each group.
 
-**Found by** an independent tester of groups (a model), on real processes. It is row 3.9 of the list of known faults.
+**Found by** an independent tester of groups (a model), on real processes.
 
 **The test's own race.** It failed once under the race detector. Retention had cut at a partial commit, and cut again between picking the oldest event and tracing it, so the refusal was right. The test now stops retention before it picks.

@@ -1,6 +1,6 @@
 # A read that began in the archives ran past its end
 
-This is row 1.4 of the list of known faults. An independent tester of archives (a model) found it.
+An independent tester of archives (a model) found it.
 
 **How it showed.** `consume --since T1 --until T2` printed events from after T2, if retention had passed T2. With `--offset -1000` it printed none of 200. Both exited with 0.
 

@@ -1,6 +1,6 @@
 # Commands succeeded before their files were durable
 
-This is row 6.2 of the list of known faults, apart from `archive restore`, which is among the archives' bugs. An independent tester of power cuts (a model) found it.
+An independent tester of power cuts (a model) found it. The case of `archive restore` is among the archives' bugs.
 
 **How it showed.** A power cut just after `setup new-ca` left the new CA on the card and the old key beside it. One after `recover plan` or `recover sign` lost the plan, or a signature.
 

@@ -1,6 +1,6 @@
 # A moved or restored folder was never synced
 
-This is row 6.1 of the list of known faults. An independent tester of power cuts (a model) found it.
+An independent tester of power cuts (a model) found it.
 
 **How it showed.** Each of four members moved its data folder to a new disk, as the manual says. A power cut within 30 s then destroyed over 25,000 of 30,000 acknowledged events. A cut soon after a recovery from copied backups did the same.
 

@@ -1,6 +1,6 @@
 # A damaged places file stayed, if its bundles were mended in another folder
 
-This is row 6.3 of the list of known faults. An independent tester of disk faults (a model) found it.
+An independent tester of disk faults (a model) found it.
 
 **How it showed.** After a bit was flipped in a `places-*` file of a store, or of a voter with stores, the member became whole again. But `inspect` failed on that folder for as long as the history was kept.
 

@@ -1,6 +1,6 @@
 # A drained store seemed to have its member's only copy
 
-This is row T8 of the list of known faults. The simulator showed it, and an independent reviewer of the tests (a model) traced it. The check was wrong, and the product lost nothing.
+The simulator showed it, and an independent reviewer of the tests (a model) traced it. The check was wrong, and the product lost nothing.
 
 **How it showed.** At `85cfc302`, seeds 52018 and 91001555 failed `knows-its-gaps`: a store was said to be drained, and had its member's only copy of a bundle.
 

@@ -1,6 +1,6 @@
 # A full disk warned of missing history that it had
 
-**How it showed.** Four full brokers each had every kept event, and each reported missing blocks and logged that no peer had supplied them. This was known issue 7, and a clause of row B8 of the list of known faults.
+**How it showed.** Four full brokers each had every kept event, and each reported missing blocks and logged that no peer had supplied them.
 
 **Cause.** An extract that had no room counted as a gap, though the chapter that it is made from stays until then. A chapter that was due to go also counted if the disk had taken none of its bundles, even with no kept event in it.
 

@@ -24,7 +24,7 @@ The first two took the 9 to 2, and the third to none.
 
 ## A group that emitted to its own held topic
 
-This is the second part of row G3 of the list of known faults. The topic took no results until the group had committed, and the group could not commit without them. Letting all such results through was rejected on paper, since one hostile worker could then fill every disk with 3.5 MiB for each event.
+The topic took no results until the group had committed, and the group could not commit without them. Letting all such results through was rejected on paper, since one hostile worker could then fill every disk with 3.5 MiB for each event.
 
 Under the sixth rules, the results of a held topic's voted groups go in until a held topic has grown by an eighth of its size since it was held. Whatever they free makes room for more. That also serves two groups that emit to each other's topics. `TestAGroupCanDrainAHeldTopicThatItEmitsTo` and `TestAGroupThatEmitsToItsOwnTopicDrainsItOnceItIsHeldBack` fail without it, and `TestResultsAddOnlySoMuchToAHeldTopic` shows the bound. It costs that eighth, and one batch, of the disks' spare room.
 

@@ -1,6 +1,6 @@
 # Small or full disks stopped appends or commits
 
-These are rows B1 and B2 of the list of known faults, and a clause of B10, which a model found by reading the journal. None loses an event. **The last three sections are open.**
+A model found these by reading the journal. None loses an event. **The last three sections are open.**
 
 ## Bursts on disks of twice the size
 

@@ -1,6 +1,6 @@
 # Stores filled with no warning
 
-**How it showed.** Two members' stores filled and stopped all appends. Until that second `status --check` passed, and `disk_full_in_seconds` was infinite. This is row 5.3 of the list of known faults.
+**How it showed.** Two members' stores filled and stopped all appends. Until that second `status --check` passed, and `disk_full_in_seconds` was infinite.
 
 **Cause.** The forecast looked only at the broker's own disk.
 

@@ -1,6 +1,6 @@
 # An unreadable label stopped every start
 
-This is row 6.4 of the list of known faults. An independent tester of disk faults (a model) found it.
+An independent tester of disk faults (a model) found it.
 
 **How it showed.** A broker whose `label` gave EIO never started again, though one with a garbled label mends it. `inspect` stopped at the same error.
 

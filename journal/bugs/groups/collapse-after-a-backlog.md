@@ -1,6 +1,6 @@
 # A group that fell behind on many lanes never caught up
 
-This is row G2 of the list of known faults. It is fixed [on one machine](#at-full-load-on-19-cores), and [some things are left](#what-is-left).
+It is fixed [on one machine](#at-full-load-on-19-cores), and [some things are left](#what-is-left).
 
 **How it showed.** `worst-day.toml` with 4,096 lanes and 45,000 events/s on 19 cores kept up until a fault. Its backlog then grew to 2 million events, and healthy workers lost 2,843 lanes. At full size it [collapsed three times](../../decisions/full-size.md).
 

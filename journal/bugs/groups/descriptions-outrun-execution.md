@@ -30,7 +30,7 @@
 
 ## Blocks that cost more than the brake
 
-This is row B5 of the list of known faults, which a model found by reading this entry. With blocks of 500 ms, 61 were waiting after 25 s, and an append took over 10.
+A model found this by reading this entry. With blocks of 500 ms, 61 were waiting after 25 s, and an append took over 10.
 
 The brake may now last twice what a block takes, up to 2 s, and is let off by halves above 250 ms. A higher limit for all was not chosen: brokers that replay after a restart have a long backlog of cheap blocks, and would have held up the rest. A running average of the time between blocks failed, since it forgot the cost within each batch. `TestVeryDearBlocksDoNotOutrunExecutionEither` failed before. The cost is that more than f brokers with very slow execution or checkpoints slow agreement further.
 

@@ -1,6 +1,6 @@
 # A healthy worker loses lanes whose events do not reach it
 
-This is open. It is part of row G5 of the list of known faults, which the models that reviewed the fifth release found.
+This is open. The models that reviewed the fifth release found it.
 
 ## When its sources believe that they have sent
 

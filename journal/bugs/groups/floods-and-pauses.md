@@ -1,7 +1,5 @@
 # Floods and pauses cost honest workers lanes, and gave hostile ones too much
 
-These are rows G6 and G7 of the list of known faults.
-
 ## A pause in events doubled a staller's time
 
 **How it showed.** An owner that dripped in one ordinary lane kept it for 16 stall ages once events stopped, where 8 are promised.

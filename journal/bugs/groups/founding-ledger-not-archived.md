@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Found by** an independent tester of archives (a model), on real processes. It is row 1.10 of the list of known faults.
+**Found by** an independent tester of archives (a model), on real processes.

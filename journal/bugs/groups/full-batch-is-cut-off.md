@@ -29,7 +29,7 @@ No event was lost or skipped, and no member was held back. Each call that is cut
 
 Only a call of another size can tell a fixed time from slow events.
 
-**Fix.** Each lane keeps its last call, and the one before that of at least twice or at most half its size (`worker_batch_size.go`). The line through the two gives a fixed time and a time for each event. The next call gets as many events as add an eighth of the stall age, which fits in the fifth that a handover has. Beside a long fixed time they may add twice that time, up to half the stall age. No best call is remembered, so one quick call misleads only the next. While the limit holds calls down, the second and then every eighth has an eighth of the size, which costs nothing where events are slow. A limit grows up to eightfold in a call, and at once to whatever the last call's pace proves safe. A new lane starts from the worker's latest limit, and a new worker from 32 events. A cut starts the same rule again from one event.
+**Fix.** Each lane keeps its last call, and the one before that of at least twice or at most half its size (`sdk/batchsize`). The line through the two gives a fixed time and a time for each event. The next call gets as many events as add an eighth of the stall age, which fits in the fifth that a handover has. Beside a long fixed time they may add twice that time, up to half the stall age. No best call is remembered, so one quick call misleads only the next. While the limit holds calls down, the second and then every eighth has an eighth of the size, which costs nothing where events are slow. A limit grows up to eightfold in a call, and at once to whatever the last call's pace proves safe. A new lane starts from the worker's latest limit, and a new worker from 32 events. A cut starts the same rule again from one event.
 
 | Case | Before | Now |
 |---|---|---|

@@ -72,7 +72,7 @@ One of those looks had to come back. A model that checked the deleted tests saw 
 
 Otherwise a moved group that was joined under the old rules still counts as begun, since no state tells its first offset from a commit. That takes an earlier release's broker, or a hostile one together with a worker that does not ask first. The changelog therefore says to compare such groups with their approved starts before the upgrade.
 
-That is row R4 of the list of known faults, and stays open, with the marked `TestAGroupThatWorkedFromAMovedStartIsToldFromASoundOne`. The skipped events had been removed before the group began, and no offset may move back, so at most it could be reported. Where the start was moved forward, the state is that of a sound group which has committed so far.
+That stays open, with the marked `TestAGroupThatWorkedFromAMovedStartIsToldFromASoundOne`. The skipped events had been removed before the group began, and no offset may move back, so at most it could be reported. Where the start was moved forward, the state is that of a sound group which has committed so far.
 
 ## An argument that no fix can exist
 

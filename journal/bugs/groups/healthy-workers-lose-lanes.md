@@ -1,17 +1,17 @@
 # Healthy workers lose lanes or sessions, and hostile ones keep too many
 
-Rows G6 and G7 have [a file of their own](floods-and-pauses.md). These are rows G5 and T7 of the list of known faults, and the parts of B8 that concern delivery. Each that is open has a marked test, which was seen to fail. The fixes of [the collapse after a backlog](collapse-after-a-backlog.md) did not close them.
+Floods and pauses have [a file of their own](floods-and-pauses.md). Each case here that is open has a marked test, which was seen to fail. The fixes of [the collapse after a backlog](collapse-after-a-backlog.md) did not close them.
 
-| Row | What happens | Marked test | What is known |
-|---|---|---|---|
-| G5 | A worker loses lanes that nearly all its sources are late with | `TestAWorkerKeepsLanesThatNearlyAllSourcesAreLateWith` | [Its own file](events-that-never-arrive.md) has the attempts |
-| G5 | A late group on links that cannot carry it delays the others, and can cost lanes | `TestALateGroupThatTheLinksCannotCarryKeepsNoOtherASecondLate` | The first group's p99 is 6.2 s at 22 MiB/s, and was 6.1 s before those fixes. At 30 MiB/s one seed gave 650 ms and three lost lanes, against 523 ms and none |
-| B8 | A site's loss delays the other sites' events | `TestASitesLossAndReturnOnNearlyFullLinksKeepNoOtherMemberASecondLate` | The simulator shows only 1.05 s, on links that carry 1.1 times the load, where real machines showed 2 s. No fix was tried |
-| T7 | With many clients on two slow cores, the p99 is 1,046 ms against a goal of 250 | `TestOverloadsMeetTheGoalsThatTheyAreKnownToMiss` | The cores are full with no backlog at all. No fix was tried |
+| What happens | Marked test | What is known |
+|---|---|---|
+| A worker loses lanes that nearly all its sources are late with | `TestAWorkerKeepsLanesThatNearlyAllSourcesAreLateWith` | [Its own file](events-that-never-arrive.md) has the attempts |
+| A late group on links that cannot carry it delays the others, and can cost lanes | `TestALateGroupThatTheLinksCannotCarryKeepsNoOtherASecondLate` | The first group's p99 is 6.2 s at 22 MiB/s, and was 6.1 s before those fixes. At 30 MiB/s one seed gave 650 ms and three lost lanes, against 523 ms and none |
+| A site's loss delays the other sites' events | `TestASitesLossAndReturnOnNearlyFullLinksKeepNoOtherMemberASecondLate` | The simulator shows only 1.05 s, on links that carry 1.1 times the load, where real machines showed 2 s. No fix was tried |
+| With many clients on two slow cores, the p99 is 1,046 ms against a goal of 250 | `TestOverloadsMeetTheGoalsThatTheyAreKnownToMiss` | The cores are full with no backlog at all. No fix was tried |
 
-G5's case of 20,000 producers was not run.
+The case of 20,000 producers was not run.
 
-Another of T7's goals is now met on its one seed, and checked: the longest stall of `GroupFarBehind` went from 2.13 to 1.60 s. The recovery of `PowerLoss` went from 10.23 to 9.68 s, but [that was chance](../brokers/slow-after-a-power-loss.md).
+Another of the goals for overloads is now met on its one seed, and checked: the longest stall of `GroupFarBehind` went from 2.13 to 1.60 s. The recovery of `PowerLoss` went from 10.23 to 9.68 s, but [that was chance](../brokers/slow-after-a-power-loss.md).
 
 **Found by** the models that reviewed the fifth release.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Such a worker may be left with no lane until its next rest is over.
 
-**Found by** seed 5000192 of the simulator. It is row T9 of the list of known faults.
+**Found by** seed 5000192 of the simulator.

@@ -7,3 +7,5 @@
 **Rejected on paper.** Counting a leaver's vouchers for a moment longer. Beside f liars who stay, it could vouch for events that nobody received.
 
 **Test.** `TestCommitsGoOnWhileASourceLeavesTheVoters`.
+
+**It came back** in 2 seeds of 20, with pauses of 740 ms, and in the test's own once workers joined a little later. A worker that had yet to learn of the expulsion could be refused twice running. It now tries again for as long as it is learning of a change, and 40 seeds pass.

@@ -4,7 +4,7 @@
 
 **Cause.** A call commits all or nothing, and its size took no account of the calls that had been cut off.
 
-**Fix,** [since replaced](full-batch-is-cut-off.md). Once a worker has had a call cut off at the deadline, each of its lanes goes on with one event a call. A lane's batches then double for as long as their events add less than a quarter of the deadline to the time of its quickest call (`worker_batch_size.go`). A further cut starts that lane from one event again. But if the worker has had calls succeed and all were slow, a cut only halves that lane's batches, since a command that took 20 s whatever its batch nearly stopped without that.
+**Fix,** [since replaced](full-batch-is-cut-off.md). Once a worker has had a call cut off at the deadline, each of its lanes goes on with one event a call. A lane's batches then double for as long as their events add less than a quarter of the deadline to the time of its quickest call (`sdk/batchsize`). A further cut starts that lane from one event again. But if the worker has had calls succeed and all were slow, a cut only halves that lane's batches, since a command that took 20 s whatever its batch nearly stopped without that.
 
 **What else was weighed.** To begin every worker at one event would spare the first cut, but would change the batches of every program that has no such trouble. To go by a call's whole time would hold a command that is slow to start at one event a run.
 

@@ -22,7 +22,7 @@ It needs no vote, but holds only once at most f brokers answer such a query.
 
 ## Descriptions
 
-Descriptions of groups were limited by topic alone. This is part of row S8 of the list of known faults. From version 6 of the rules they are refused as history is. `TestACertificateThatIsLimitedToOneGroupDescribesNoOther` shows it. `trace`, `group list` and the Kafka gateway's list go without such groups. A program that waits for another group needs that one in its certificate.
+Descriptions of groups were limited by topic alone. From version 6 of the rules they are refused as history is. `TestACertificateThatIsLimitedToOneGroupDescribesNoOther` shows it. `trace`, `group list` and the Kafka gateway's list go without such groups. A program that waits for another group needs that one in its certificate.
 
 ## A second try at breaking it
 

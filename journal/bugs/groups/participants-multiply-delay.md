@@ -10,4 +10,4 @@
 
 **Cost.** An event that is slow for every handler is cut off once at each participant before their time grows.
 
-**Found by** an independent tester of groups (a model), on real processes. It is row 3.8 of the list of known faults.
+**Found by** an independent tester of groups (a model), on real processes.

@@ -28,4 +28,4 @@ On short disks, commits that are needlessly small still counted, [until the seve
 
 **Cost.** A topic whose ledger outgrows its events can take more than its size while disks have room. If another program then fills them, that churn stays until its age, new events or a vote for a shorter age, and appends may wait meanwhile. That earlier test, `TestLedgersGiveWayBeforeTheDisksFill`, shows this cost, so it stays as a marked one. Passing it with no loss would take steps that can drop their moves and keep their events. The only worker of an idle group of 512 lanes may in the end start only 16 times in ten minutes, and further starts fail with `ErrLimit`. Snapshots gain five fields. Speed was not measured.
 
-**Found by** an independent tester of groups (a model), on real processes. It is row 3.1, with the first part of row G3, of the list of known faults.
+**Found by** an independent tester of groups (a model), on real processes.

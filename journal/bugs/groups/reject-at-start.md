@@ -10,4 +10,4 @@
 
 **Cost.** Snapshots gain one field.
 
-**Found by** an independent tester of groups (a model), on real processes. It is row 3.7 of the list of known faults.
+**Found by** an independent tester of groups (a model), on real processes.

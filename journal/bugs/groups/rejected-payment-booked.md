@@ -10,4 +10,4 @@
 
 **Cost.** A lane's epoch rises by one more for each such vote.
 
-**Found by** an independent tester of groups (a model), on real processes. It is row 3.2 of the list of known faults.
+**Found by** an independent tester of groups (a model), on real processes.

@@ -12,4 +12,4 @@ Keeping dropped rejections in the group's state was rejected on paper. An own gr
 
 **Cost.** Once the list is full, the proposer must be able to describe the group.
 
-**Found by** an independent tester of groups (a model), on real processes. It is row 3.6 of the list of known faults.
+**Found by** an independent tester of groups (a model), on real processes.

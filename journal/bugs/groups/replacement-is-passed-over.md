@@ -16,6 +16,8 @@ A first fix spared the turn if the dead worker had committed, and the lane was u
 
 **Attempts that failed.** Never ending the turn let a hostile member keep a lane for good, in `TestTwoMembersCannotKeepOneLaneStill`. Ending it at a whole stall age for any member gave heirs no time, and let idle workers that flap delay an event past the stall age.
 
+**A third cause** came with [the rule that a member gains no lane while most of its own slip](rogues-arrive-slowly.md). A replacement that joined over 2.5 s after the death had none until the dead worker's session ended, so the audit saw 4, 4, 4, 4 and 0 lanes. That rule now leaves out one unheard worker of each member. Leaving out all would let hostile ones escape it by sending few heartbeats. The test is `TestAMemberWhoseLanesSlipGainsMoreOnlyIfOneDeadWorkerHasThem`. Beside a colleague that is heard and late, or two that are dead, a newcomer still waits, as the manual says.
+
 **What remains.** A member none of whose workers has committed in its present lanes looks just like those idle ones. If one of them dies, its lanes can still move twice.
 
 **Tests.** `TestEveryJoinAndDepartureMovesTheFewestLanes` plays joins, departures and deaths that are noticed after 3 to 5 s, and held in 200 seeds. `TestADeadWorkersLanesMoveOnlyOnceThoughItsReplacementCameFirst` and `TestADeadWorkersLanesGoToOtherMembersIfThatCostsNoMove` are single cases. `readers` then held at seed 6, in one run.

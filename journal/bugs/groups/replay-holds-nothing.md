@@ -12,4 +12,4 @@ Keeping the exception for each lane by itself was rejected on paper, since that 
 
 **Cost.** A replay with no end holds all new events on the brokers until it reaches them, and can in the end stop its topic. One that ends in the archive holds none.
 
-**Found by** an independent tester of archives (a model), on real processes. It is row 1.12 of the list of known faults.
+**Found by** an independent tester of archives (a model), on real processes.

@@ -16,7 +16,7 @@
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
-**Still open.** This is row G4 of the list of known faults, and `TestSlowCallsThatFillAWorkersMemoryHoldUpNoOtherLane` is marked for it. That test wants 70 calls of a megabyte at once, and `TestSlowCallsHoldAtMost64MiB` forbids them in the same run, so both cannot pass.
+**Still open.** `TestSlowCallsThatFillAWorkersMemoryHoldUpNoOtherLane` is marked for it. That test wants 70 calls of a megabyte at once, and `TestSlowCallsHoldAtMost64MiB` forbids them in the same run, so both cannot pass.
 
 ## An argument that no fix can exist
 

@@ -20,4 +20,4 @@ A worker whose session ended by silence joins again only once it has connections
 
 ## It stayed away after its link was mended
 
-This is part of row G7 of the list of known faults. The rest now ends as soon as the worker has connections to all brokers, having lacked one. Liars cannot bring that about while an honest broker is out of reach. See `TestAWorkerThatLiarsKeptStrandedWorksSoonAfterItsLinkIsMended`. While some other broker stays down, the whole rest still applies. With two liars that is more than f faults.
+The rest now ends as soon as the worker has connections to all brokers, having lacked one. Liars cannot bring that about while an honest broker is out of reach. See `TestAWorkerThatLiarsKeptStrandedWorksSoonAfterItsLinkIsMended`. While some other broker stays down, the whole rest still applies. With two liars that is more than f faults.

@@ -1,7 +1,5 @@
 # After an outage, a liar cost a healthy worker its lanes
 
-This is row T10 of the list of known faults.
-
 **How it showed.** The audit's `outages` mode, with seed 5, broke `outages-cost-no-lane` in one run of two. After all servers had restarted, a worker handled every event on time, but committed only every 3.5 s, and lost four lanes for stalling. A liar was withholding vouchers.
 
 **Cause.** Just after an outage, 3 s of any wait are excused while f+1 sources are sending, since a spare would only add load. That covered each wait for a voucher. A source that sent events and no vouchers was not blamed for it, so the spare went again, and the next commit waited as long.

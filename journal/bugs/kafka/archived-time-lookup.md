@@ -1,6 +1,6 @@
 # A look-up by time passed over archived records
 
-This is row 2.5 of the list of known faults. An independent tester of the gateway (a model) found it.
+An independent tester of the gateway (a model) found it.
 
 **How it showed.** Records of a producer whose clock was ahead were found while the brokers kept them, and missed once only the archive did.
 

@@ -1,6 +1,6 @@
 # Batches within the manual's limits are refused
 
-This is row 2.7 of the list of known faults. An independent tester of the gateway (a model) found it.
+An independent tester of the gateway (a model) found it.
 
 **How it showed.** 10,000 records with 25 headers each got `MESSAGE_TOO_LARGE`, and so did 65,536 records of 45 bytes.
 

@@ -2,7 +2,7 @@
 
 **Closed.** No batch of a client that may be KafkaJS is taken for a retry any more, whatever its dates. The failed send is a limit in the guarantees. [The decision](../../decisions/kafka-refusals.md) names the tests that replaced those below. The rest of this file is from before that.
 
-This is row K1 of the list of known faults. An independent reviewer of the journal (a model) found it.
+An independent reviewer of the journal (a model) found it.
 
 **How it showed.** A KafkaJS send was stored and then failed. The next month's equal payment got its sequence, was acknowledged with its offset, and was lost.
 

@@ -1,6 +1,6 @@
 # A stored batch was called refused once the gateway was turned away
 
-An independent tester of clients (a model) found it. It has no row in the list of known faults.
+An independent tester of clients (a model) found it.
 
 **How it showed.** A user's certificate expired while its gateway was cut off with a batch under way. The batch was stored, but its producer got `TOPIC_AUTHORIZATION_FAILED`. It sent the payment again after a renewal, which doubled it.
 

@@ -1,6 +1,6 @@
 # Under KIP-848, librdkafka got nothing from a group that was made after the founding
 
-An independent tester of clients (a model) found it on real processes, with librdkafka 2.14. It has no row in the list of known faults, since [the fix of row K5](kafka-remade-group.md) caused it.
+An independent tester of clients (a model) found it on real processes, with librdkafka 2.14. [An earlier fix](kafka-remade-group.md) caused it.
 
 **How it showed.** The consumer joined four times a second in silence, and at last died of `INVALID_REQUEST`.
 

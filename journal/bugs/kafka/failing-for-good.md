@@ -2,7 +2,7 @@
 
 **Closed.** Keyless records are now refused on several lanes, and on one lane they become rivals as keyed ones do. [The decision](../../decisions/kafka-refusals.md) names the tests that replaced those below. The rest of this file is from before that.
 
-An independent tester of the gateway (a model) found it. The fix for row K1 of the list of known faults had made it common.
+An independent tester of the gateway (a model) found it. An earlier fix had made it common.
 
 **How it showed.** A program gave no timestamps, and one answer was lost. [The retry was refused](dated-retry.md), and so was every later send to that partition.
 

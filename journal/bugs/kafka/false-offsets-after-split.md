@@ -1,6 +1,6 @@
 # Producers were told other records' offsets after a split
 
-This is row 2.2 of the list of known faults. An independent tester of the gateway (a model) found it.
+An independent tester of the gateway (a model) found it.
 
 **How it showed.** librdkafka, sarama and kafka-go reported the offsets 0, 1, 2 and so on for records that a split had moved.
 

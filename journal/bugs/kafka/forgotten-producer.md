@@ -2,7 +2,7 @@
 
 **Closed.** A forgotten KafkaJS producer is refused whatever its dates, and so is any id from before the sixth rules. A new id, a sixth batch and a record that is dated ahead are limits in the guarantees. [The decision](../../decisions/kafka-refusals.md) names the tests that replaced those below. The rest of this file is from before that.
 
-This is row K4 of the list of known faults. An independent reviewer of the journal (a model) found it.
+An independent reviewer of the journal (a model) found it.
 
 **How it showed.** A producer with no entry went on from any sequence, so a batch that was retried after an idle day was stored twice.
 

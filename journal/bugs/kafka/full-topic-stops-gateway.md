@@ -1,6 +1,6 @@
 # One user's records for a full topic stopped every user of a gateway
 
-An independent tester of clients (a model) found it on real processes. It has no row in the list of known faults.
+An independent tester of clients (a model) found it on real processes.
 
 **How it showed.** One user sent records with `acks=0` to a topic that was full. Another user's sends to another topic then timed out, even after the first had gone.
 

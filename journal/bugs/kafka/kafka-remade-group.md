@@ -12,7 +12,7 @@
 
 ## The first fix
 
-This is row K5 of the list of known faults. An independent reviewer of the journal (a model) found it. A gateway with `--unknown-groups` that had restarted even made the group again for them.
+An independent reviewer of the journal (a model) found it. A gateway with `--unknown-groups` that had restarted even made the group again for them.
 
 A classic member id ends with its group's id, and a KIP-848 epoch has one of 509 tags of it in its high bits. A client shows that as it is told that it is no member, so it still drops its lanes, which the failed attempt below did not bring about. Its caller is then refused any other group of that name, until it has not asked for a minute.
 

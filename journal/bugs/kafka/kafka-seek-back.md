@@ -1,6 +1,6 @@
 # Seeking back lost payments with some Kafka clients
 
-This is row K8 of the list of known faults. An independent reviewer of the journal (a model) found it. The last section tells how it showed, and its cause.
+An independent reviewer of the journal (a model) found it. The last section tells how it showed, and its cause.
 
 **The fix.** After KafkaJS has committed a lower offset, its next question about that lane on the same connection gets that offset. The group's offset stays. `TestKafkaJSThatSeeksBackUnderAutomaticCommitsGetsTheRecordAgain` failed before, and no cost is known.
 

@@ -1,6 +1,6 @@
 # A Kafka consumer that polled slowly committed next to nothing
 
-This is row K10 of the list of known faults. An independent reviewer of the journal (a model) found it. The last section tells how it showed, and its cause.
+An independent reviewer of the journal (a model) found it. The last section tells how it showed, and its cause.
 
 **The fix.** If a commit comes too late for its lanes, and at least 2 s after the last, the consumer's answers are bounded by a quarter of the records that it wasted. Each full answer raises the bound by an eighth, whatever its timing, so a quick client is soon free of it. The failed attempt below went by timing.
 

@@ -1,6 +1,6 @@
 # A KafkaJS consumer stopped for good at a refused commit
 
-An independent tester of clients (a model) showed this lead of the list of known faults on real processes.
+An independent tester of clients (a model) showed this on real processes.
 
 **How it showed.** A consumer with the manual's settings lost a lane, and `commitOffsets` failed. It crashed, and did not start again.
 

@@ -1,6 +1,6 @@
 # Outages and recoveries stop more Kafka clients than they need to
 
-This is row K11 of the list of known faults. An independent reviewer of the journal (a model) found it. All three parts were reproduced, and are open. No fix was built.
+An independent reviewer of the journal (a model) found it. All three parts were reproduced, and are open. No fix was built.
 
 **Readers get no stored events in an outage.** A fetch's answer must have the lane's end, which takes a quorum. With an old end or none, a program that compares its position with it would stop early. `TestAReaderGetsStoredEventsInAnOutage` is marked.
 

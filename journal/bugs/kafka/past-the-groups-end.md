@@ -2,7 +2,7 @@
 
 The wait of another group, below, is **closed**: [a caller works in one group of a topic](../../decisions/kafka-one-connection.md).
 
-This is row 2.1 of the list of known faults. An independent tester of the gateway (a model) found it. An independent tester of clients (a model) showed the same of an event that the members had rejected.
+An independent tester of the gateway (a model) found it. An independent tester of clients (a model) showed the same of an event that the members had rejected.
 
 **How it showed.** After a rebalance or a seek back, a consumer of a group that ends at a time got the next day's payments.
 

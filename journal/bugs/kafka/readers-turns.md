@@ -1,6 +1,6 @@
 # A reader missed each of its turns, and stopped readers passed the bound on memory
 
-This is row K9 of the list of known faults. An independent reviewer of the journal (a model) found it.
+An independent reviewer of the journal (a model) found it.
 
 **The turns are fixed.** A turn of 2 s could begin and end between two fetches of a reader that fetches seldom. It now lasts until the reader has had events, or 15 s longer. `TestAReaderThatFetchesSeldomGetsItsTurn` failed before. Others can wait that much longer.
 

@@ -1,6 +1,6 @@
 # After a split, KafkaJS's retry was stored again in a new partition
 
-This is row 2.3 of the list of known faults. An independent tester of the gateway (a model) found it.
+An independent tester of the gateway (a model) found it.
 
 **How it showed.** One answer was lost, KafkaJS learnt of the split, and its keyed payment was stored twice.
 

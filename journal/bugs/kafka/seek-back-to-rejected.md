@@ -1,6 +1,6 @@
 # A later owner was given a rejected event when it sought back
 
-An independent tester of clients (a model) found it on real processes. It has no row in the list of known faults.
+An independent tester of clients (a model) found it on real processes.
 
 **How it showed.** A program that followed the recipe for a shared database met the gap that a vote had left, sought back, and settled the rejected payment.
 

@@ -11,7 +11,7 @@
 
 The decision names the successors of the other tests below. Up to the argument, the rest of this file is from before that change.
 
-This is row K3 of the list of known faults. An independent reviewer of the journal (a model) found it. An independent tester of clients (a model) found its sibling with certificates.
+An independent reviewer of the journal (a model) found it. An independent tester of clients (a model) found its sibling with certificates.
 
 **How it showed.** A consumer began at offset 100 by mistake, and someone read the topic with kcat. Both had librdkafka's default client id, so the commit of 101 passed. So it did for two certificates with one subject and other alternative names.
 

@@ -8,7 +8,7 @@
 
 The rest of this file is from before that change, and the decision names the successors of its other tests.
 
-This is row K6 of the list of known faults. An independent reviewer of the journal (a model) found it. It is the exception that the first fix, below, left.
+An independent reviewer of the journal (a model) found it. It is the exception that the first fix, below, left.
 
 **The fix.** A consumer's question shares an answer only after four others with no pause, and only if it has not asked the same in that run. `TestEndOfANewlyAssignedLaneCoversWhatWasJustAcknowledged` failed before. A sarama consumer starts up to four blocks later.
 

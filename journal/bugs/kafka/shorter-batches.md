@@ -1,6 +1,6 @@
 # librdkafka had records stored twice in a new epoch's shorter batches
 
-This is row K2 of the list of known faults. An independent reviewer of the journal (a model) found it. The last section tells how it showed, and its cause.
+An independent reviewer of the journal (a model) found it. The last section tells how it showed, and its cause.
 
 **The fix.** A note now has a window that holds all its batch's timestamps. A batch that opens an epoch is stored at once if none of its timestamps is in the five windows. Otherwise the gateway reads those batches back, and refuses it if one has an equal record. It also refuses if it cannot read them. The batch names the entry that was judged, so nothing can land in between.
 

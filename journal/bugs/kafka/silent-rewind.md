@@ -1,6 +1,6 @@
 # A move of offsets that was refused was reported as done
 
-This is row K8 of the list of known faults. An independent reviewer of the journal (a model) found it. The last section tells how it showed.
+An independent reviewer of the journal (a model) found it. The last section tells how it showed.
 
 **The fix.** KafkaJS's `setOffsets` hides every outcome of its commit, but first fails unless the group's state is `Empty`, and shows that state. So a client that gives no name and has its version of the request is shown a state that says why. `TestKafkaJSIsToldThatItCannotSetOffsets` failed before.
 

@@ -1,6 +1,6 @@
 # Two of a connection's goroutines raced for its library's name
 
-`FuzzListener` found it under the race detector. It has no row in the list of known faults.
+`FuzzListener` found it under the race detector.
 
 **The cause.** The goroutine that reads requests wrote the name at each `ApiVersions`, while the one that answers read it to spot KafkaJS.
 

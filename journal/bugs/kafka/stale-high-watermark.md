@@ -1,6 +1,6 @@
 # A consumer's high watermark was seconds old after a cut
 
-This is row 2.6 of the list of known faults. An independent tester of the gateway (a model) found it.
+An independent tester of the gateway (a model) found it.
 
 **How it showed.** After the gateway had been cut off for 2 s, it gave ends that were up to 4.4 s old.
 

@@ -1,6 +1,6 @@
 # In an outage the gateway gave a count of partitions of any age
 
-This is row 2.4 of the list of known faults. An independent tester of the gateway (a model) found it.
+An independent tester of the gateway (a model) found it.
 
 **How it showed.** kcat read two of a split topic's four lanes, and exited with 0.
 

@@ -1,6 +1,6 @@
 # A Kafka look-up by time passed over lost events
 
-An independent tester of reads (a model) found it on real processes. It has no row in the list of known faults.
+An independent tester of reads (a model) found it on real processes.
 
 **How it showed.** `kcat -o s@T` started behind four events that were sent after T and voted lost, so it was never told of them.
 

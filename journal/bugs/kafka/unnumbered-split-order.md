@@ -12,7 +12,7 @@
 
 The rest of this file is from before that change.
 
-This is row K7 of the list of known faults. An independent reviewer of the journal (a model) found it.
+An independent reviewer of the journal (a model) found it.
 
 **How it showed.** A key's later record went straight to its new lane, and the earlier one was then moved in behind it.
 

@@ -1,6 +1,6 @@
 # An expired broker stayed ready, and nothing warned of a store's or relay's certificate
 
-**How it showed.** A broker that no client would talk to answered `/ready` with 200. `doctor` and `status` passed a store and a relay whose certificates ended in seconds. This is row 5.5 of the list of known faults.
+**How it showed.** A broker that no client would talk to answered `/ready` with 200. `doctor` and `status` passed a store and a relay whose certificates ended in seconds.
 
 **Cause.** Connections that were made under an earlier certificate last, so the broker went on voting. Only a broker's certificate was in a status.
 

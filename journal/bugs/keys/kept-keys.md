@@ -28,8 +28,6 @@ Whoever has 2f+1 of the keys in its file can still mislead it. A tester showed o
 
 ## A full, discarded or copied folder
 
-This is row S4 of the list of known faults.
-
 A client whose folder was full forgot a change, and the next one skipped the check with a quorum. A client that fails to keep a change now backdates its files, which takes no room, and a full folder counts as one that can keep nothing. `TestAClientThatCouldNotKeepAChangeOfKeysMakesTheNextAskAQuorum` shows it. The user's spare folder is now synced when it is made.
 
 A folder that was thrown away and made again from an old file looked newly confirmed, as did any copy, since the file's time of change stood for its date. The date is now the first line of an export and of a kept copy. It is a comment, since the fifth release refuses a setting that it does not know. `TestAClientWithANewCopyOfAnOldFileTakesNoEventFromReplacedKeys` shows it. A file from `setup` or from an earlier release has no date, so its first client needs a quorum, and `touch` no longer lets a reader start in an outage.

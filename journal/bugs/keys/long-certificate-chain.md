@@ -8,7 +8,7 @@
 
 **Tests.** `TestAStrangersLongCertificateChainTakesLittleMemory`, `TestAMembersLongCertificateChainIsNotKept`, `TestAServersLongCertificateChainIsRefusedUnread`, `TestAHeldConnectionKeepsNoLargeBuffer` and `TestAMembersConnectionsAreCountedAcrossChannels`. No test covers the ration after the handshake, or the write buffers.
 
-**Cost.** Past those buffers, a connection makes a system call for each record of 16 KiB. Speed was not measured. TLS still keeps some tens of KiB for each connection, so a hostile member can hold gigabytes at its limits. That is part of row S7 of the list of known faults, and `TestAllOfOneMembersConnectionsFitInAQuarterOfAGibibyte` is marked. A lower limit would refuse workers that the settings allow.
+**Cost.** Past those buffers, a connection makes a system call for each record of 16 KiB. Speed was not measured. TLS still keeps some tens of KiB for each connection, so a hostile member can hold gigabytes at its limits. `TestAllOfOneMembersConnectionsFitInAQuarterOfAGibibyte` is marked. A lower limit would refuse workers that the settings allow.
 
 **A second try** compared the rations with the largest certificates that the rules allow, and the limits on connections with the default `max_workers` and `max_producers`, by reading. Both fit. A member that raises both settings to 8,192 can reach the limit across channels. Clients and servers of 4f05465 and this build connected to each other in both directions.
 
@@ -25,3 +25,7 @@
 **Cost.** A nearly full server of 4 GiB keeps only 4,096 connections of an honest member's clients too. Fixed limits that follow the memory were not chosen, since they would refuse members that fit today. It works only on Linux, and does not see the kernel's buffers or other processes.
 
 **Still open.** While memory is not short, a member can hold as much as before, and the test of that stays marked.
+
+## One bound for all channels
+
+The limits on a party's connections and on each channel's unread answers have since given way to [one bound of 1 GiB](../../decisions/one-holding.md). A member held 5 GiB of a broker before. The marked test asks for a quarter of a gibibyte, so it stays marked.

@@ -1,7 +1,5 @@
 # After a participant had joined, a change of voters locked clients out
 
-This is row 4.5 of the list of known faults.
-
 **How it showed.** Clients whose file ended with a participant's admission refused to start after the next change of voters or keys, and spoke of a recovery. After an expulsion they passed over `cluster.toml.newest` in silence, so a recovery could bring the member back.
 
 **Cause.** A chain drops a link that changed only participants. The file and its copy were compared link by link, so the dropped link looked like a fork.

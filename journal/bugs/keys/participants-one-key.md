@@ -1,6 +1,6 @@
 # A participant's certificates shared one reading key
 
-This is row D22 of the list of known faults. A model that compared the promises with the manual found it.
+A model that compared the promises with the manual found it.
 
 **How it showed.** `cert revoke` exited with 0 for a participant's reader, though that reader's key still opened later private events from a broker's disk. A certificate that was limited to one topic also held the key to all the participant's others.
 

@@ -1,7 +1,5 @@
 # One member's published keys grew every checkpoint for ever
 
-This is part of row S7 of the list of known faults.
-
 **How it showed.** A hostile member published a full list of topic keys every ten minutes. Every checkpoint grew by 9 MB a day, until the others banned it.
 
 **Cause.** The history keeps the whole list before and after each change, since an event may name any version. Only the rate had a limit.

@@ -1,7 +1,5 @@
 # Retiring a CA soon after renewing its certificates stopped running producers
 
-This is row 4.8 of the list of known faults.
-
 **How it showed.** The manual's steps for changing a CA, taken without a pause, ended producers with "certificate ops has been revoked or has expired".
 
 **Cause.** A process looks at its certificate's file every 2 s, and a producer told the cluster of a new one up to 5 s later. A batch that came in between ended the session. A client that had not yet read its file also took the brokers' refusal for final.

@@ -20,7 +20,7 @@
 
 ## The thief of many admin keys
 
-This is row S6 of the list of known faults. Each of those places was for the first few keys to come, so eight stolen keys took every meter, and sixteen every reserved connection and the front of the queue. A wider front would only have moved the number.
+Each of those places was for the first few keys to come, so eight stolen keys took every meter, and sixteen every reserved connection and the front of the queue. A wider front would only have moved the number.
 
 No thief of keys can get a newer certificate, and the member can. So a newer one now takes the place of the oldest in all three, and goes first among keys that have had no turn. From version 6 of the rules a leader owes that order. `TestTheThiefOfSixteenAdminKeysCannotKeepOutARevocation`, `TestTheDebtOfManyStolenAdminKeysCannotKeepOutANewerOne` and `TestAStolenAdminKeyCannotUseUpAnotherAdminsConnections` show it. Where more than seven admins' keys are connected at once, an older one may have to dial again. An admin whose certificate is no newer than the stolen ones is still kept out, and `TestTheThiefOfSixteenAdminKeysCannotKeepOutAnAdminThatIsNoNewer` is marked for that.
 

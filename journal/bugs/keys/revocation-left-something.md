@@ -1,7 +1,5 @@
 # Revoking and retiring left keys that still worked
 
-This is row S3 of the list of known faults.
-
 **How it showed.** In three ways.
 
 - `cert revoke` left the holder's reading keys in force, if the file that it was given lacked the reader's role. Another certificate of the same key had had it.

@@ -1,7 +1,5 @@
 # A limited certificate could not open what its topic was sent before it had a key
 
-This is row S1 of the list of known faults.
-
 **How it showed.** A topic has a key of its own only once its member has published one. Earlier events went under the member's key. A limited worker's lanes waited at them, and plain `consume` passed them with a note, and exited with 0.
 
 **Cause.** The only way to open them was the member's key, which opens all its topics.

@@ -1,7 +1,5 @@
 # A proposal's table did not show that it turned encryption on or off
 
-This is row 4.1 of the list of known faults.
-
 **How it showed.** Approvers saw only a new retention age. One such proposal put a private topic's later events on all disks in the clear, and another stopped every worker that had no reading key.
 
 **Cause.** The table was made from the fields that a user writes, with the others added by hand. `private` and `first_lanes` were forgotten. So were a member's published keys, which a proposer could choose for a newcomer, and the hashes in a vote of loss. `UpdateTopic` also cleared the flag whenever the readers changed, even if a second update put them back.

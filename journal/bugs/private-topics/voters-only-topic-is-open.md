@@ -1,7 +1,5 @@
 # A topic that left out only participants was stored in the clear
 
-This is row 4.2 of the list of known faults.
-
 **How it showed.** Its events were on every disk in the clear, and the next participant to join became a reader of its history.
 
 **Cause.** The manual called a topic private unless all members read it. Brokers did so unless all voters read it, and an admission joined every topic that brokers took for open.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a proof takes one more query, and earlier releases ask for an upgrade to read it.
 
-**Found by** an independent tester of groups (a model), on real processes. It is row 3.5 of the list of known faults.
+**Found by** an independent tester of groups (a model), on real processes.

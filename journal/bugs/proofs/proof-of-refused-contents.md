@@ -26,7 +26,7 @@ It found that any certificate of a reading member could sign for a key, such as 
 
 ## A reader in league with the writer
 
-This is part of row S2 of the list of known faults. Two hostile members of seven could still pass off such contents. `verify` also went by its file's readers, which are wrong for a topic that is newer, changed or made again, and it knew no revocation or ban.
+Two hostile members of seven could still pass off such contents. `verify` also went by its file's readers, which are wrong for a topic that is newer, changed or made again, and it knew no revocation or ban.
 
 From version 6 of the rules:
 

@@ -26,7 +26,7 @@ It found the opposite fault. The first rules execute a request whose rejection h
 
 ## A commit that is left out whole
 
-This is part of row S2 of the list of known faults. Brokers signed each page alone, so whoever held a proof could cut out a commit with its rejection.
+Brokers signed each page alone, so whoever held a proof could cut out a commit with its rejection.
 
 From version 6 of the rules, `Prove` asks for the event once more at the end, with a hash of all its records in the query. Brokers' signatures cover the query, so a cut file fails. `TestAProofCannotShowACommitWithoutItsRejection` shows it. It costs a second read of the event. A proof from an archive has no such hash, since no broker takes part in making it. **That is open,** and `TestNoCommitCanBeCutOutOfAProofFromAnArchive` is marked. A hash that the prover adds could be made again by whoever cuts the file. Heads would have to attest every group's committed offsets, which was not built.
 

@@ -10,4 +10,4 @@
 
 **Cost.** None, and it needs no vote.
 
-**Found by** an independent tester of groups (a model), on real processes. It is row 3.4 of the list of known faults.
+**Found by** an independent tester of groups (a model), on real processes.

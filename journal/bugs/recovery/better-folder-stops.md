@@ -1,7 +1,5 @@
 # A broker on a better folder stopped in a second recovery
 
-This is part of row R7 of the list of known faults.
-
 **How it showed.** A recovery went on from an old backup, and every disk was lost again. A better backup had been found meanwhile. The second plan showed its broker the first recovery's certificate, and the broker stopped, since that era gave up its blocks.
 
 **Cause.** A broker acted on a certificate as soon as it had one, though no folder of that era was left.

@@ -1,7 +1,5 @@
 # Running clients never learnt of a recovery that gave up an expulsion or a key
 
-This is row 4.6, row R5 and row T1 of the list of known faults.
-
 **How it showed.** After 9 of 18 such recoveries on four cores, running clients waited for ever, and were not told of their lost events. A delay of 20 ms in `startWithLostFile` hid the same fault in two tests.
 
 **Cause.** A broker kept the first quorum of votes for an opening. A client that had seen the lost change could not count one of those, and so had no quorum.

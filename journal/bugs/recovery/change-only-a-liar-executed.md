@@ -30,7 +30,7 @@ So the command cannot tell whether the cluster needs a recovery, and its help an
 
 ## If the command is used needlessly
 
-This is part of row R7 of the list of known faults. If a broker was started from that file before the change was decided, the block lacked its vote, and silent liars stalled the cluster. A broker that has locked the block now decides it from the ACCEPTs in the proof, and f+1 honest ones have. `TestAProofOfNewKeysDecidesTheirBlockWithoutTheOldOnes` shows it. It costs nothing. A proof under the fourth rules has no ACCEPTs, so the fault stays there.
+If a broker was started from that file before the change was decided, the block lacked its vote, and silent liars stalled the cluster. A broker that has locked the block now decides it from the ACCEPTs in the proof, and f+1 honest ones have. `TestAProofOfNewKeysDecidesTheirBlockWithoutTheOldOnes` shows it. It costs nothing. A proof under the fourth rules has no ACCEPTs, so the fault stays there.
 
 ## Tests
 

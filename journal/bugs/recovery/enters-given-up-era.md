@@ -33,7 +33,7 @@ The test's second recovery was at first from better backups, and the stop itself
 
 ## A broker that knew of no recovery
 
-This is row R2 of the list of known faults. Such a broker could be fed given-up blocks of its own era, by a peer that had kept them and showed no certificate. It stopped once it learnt better.
+Such a broker could be fed given-up blocks of its own era, by a peer that had kept them and showed no certificate. It stopped once it learnt better.
 
 After each start, a broker now takes no vote, block or checkpoint from peers until a quorum, with itself, have said that they know of no later era. It served no reads before it had heard a quorum anyway. The cost is that fewer than a quorum no longer fill each other's gaps. `TestAnEmptyBrokerIsNotFedBlocksThatWereGivenUp` shows it.
 

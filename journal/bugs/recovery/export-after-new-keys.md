@@ -1,6 +1,6 @@
 # An export gave no way forward after keys were replaced
 
-An independent tester of the manual (a model) found it. The fifth release has it too, and it has no row in the list of known faults.
+An independent tester of the manual (a model) found it. The fifth release has it too.
 
 **How it showed.** After three of four members had replaced their keys, `recover export` with the newest cluster file printed none of an earlier backup's 2,000 events. It failed, and asked for the folders of more brokers.
 

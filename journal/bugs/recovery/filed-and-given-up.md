@@ -25,7 +25,7 @@ An answer waits only for the chapters that it overlaps. Those above the voter's 
 
 ## A member that comes back after retention
 
-This is the first part of row R1 of the list of known faults. Its voter never names a chapter at those heights, so the store freed them as expired.
+Its voter never names a chapter at those heights, so the store freed them as expired.
 
 Before a store trims a chapter that its present voter has not named, it now reads one bundle of it. Streams are numbered from their era's serial, so that dates the chapter with no new field. If it is from before a recovery and ends above that cut, the store makes it loose. `TestAMemberThatReturnsAfterRetentionSetsAsideJustWhatWasGivenUp` shows it. The cost is that such a store trims nothing further until its voter has room for the copies.
 

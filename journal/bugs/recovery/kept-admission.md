@@ -1,6 +1,6 @@
 # A recovery keeps a member whose admission it gives up
 
-This is row R9 of the list of known faults. The check of a candidate is open, and the rest is [documented behaviour](../../decisions/limits.md#a-second-list).
+The check of a candidate is open, and the rest is [documented behaviour](../../decisions/limits.md#a-second-list).
 
 **How it showed.** After a recovery from a backup that was older than an admission, the newcomer was still a voter and a reader. And a candidate becomes a voter on its own word that it has all history.
 

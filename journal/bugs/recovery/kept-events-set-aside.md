@@ -8,7 +8,7 @@ Nothing was lost, but an operator who appended the export again would have doubl
 
 **Fix.** Before it copies any bundle, the broker reads the tables of the chapters up to the era's cut, once for its whole queue, and frees the bundles that they name. That covers second copies from any source, such as a sibling store. It compares hashes too: a stream's last ordered number would have been cheaper, but a given-up block may have ordered a rival under the same number.
 
-**After retention,** which is the second part of row R1 of the list of known faults, those chapters are gone. From the sixth rules an opening lists how far each open stream was ordered in its proven blocks, which no block of the parent era can contradict. A broker frees those bundles. `TestAMemberThatReturnsAfterRetentionSetsAsideJustWhatWasGivenUp` shows it.
+**After retention,** those chapters are gone. From the sixth rules an opening lists how far each open stream was ordered in its proven blocks, which no block of the parent era can contradict. A broker frees those bundles. `TestAMemberThatReturnsAfterRetentionSetsAsideJustWhatWasGivenUp` shows it.
 
 An opening says nothing of a stream that had closed before the cut, so by reasoning its kept bundles could still be set aside. Two simulated tries, with all relays restarted before the backup, did not show it. The manual still has the operator compare an export with the log.
 

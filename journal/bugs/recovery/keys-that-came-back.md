@@ -1,7 +1,5 @@
 # A recovery brought back a replaced reading key, a revoked certificate and a lifted ban
 
-This is row 4.3 and row 4.7 of the list of known faults.
-
 **How it showed.** Each took a recovery from an older backup. New events were encrypted for a reading key that `member replace` had replaced. A key that the backup had revoked worked again, if its member had since changed its CA. And a lifted ban came back beside a later expulsion, so that no vote could ever pass.
 
 **Cause.** An opening took only signing keys, addresses and the roster from the newest configuration. It was then applied like one vote, for which a wholly new CA ends the old one's revocations and published keys.

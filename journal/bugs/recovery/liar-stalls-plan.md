@@ -1,6 +1,6 @@
 # One liar can stall a recovery plan, and had an honest broker blamed
 
-This is part of row R7 of the list of known faults. The blame is fixed, and the stall is open.
+The blame is fixed, and the stall is open.
 
 **How it showed.** A plan advised leaving out any broker that one other named. And a liar that kept just one honest broker waiting had all the others name that one.
 

@@ -1,6 +1,6 @@
 # A broker that alone took a plan needs another
 
-This is part of row R7 of the list of known faults. It is open, since its fix broke a promise and was undone.
+It is open, since its fix broke a promise and was undone.
 
 **How it showed.** One broker took a recovery plan, and the others went on without it. It takes another plan, with a quorum's signatures, to free it. That loses nothing.
 

@@ -1,7 +1,5 @@
 # A recovery from an older backup brought revoked keys back
 
-This is row D21 of the list of known faults.
-
 **How it showed.** A key was revoked after the last backup, and every disk was lost. After the recovery it worked again, until its member repeated the revocation.
 
 **Cause.** A recovery keeps every block that a heard broker has executed, and so its revocations. Nothing else had a record of them.

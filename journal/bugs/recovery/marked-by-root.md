@@ -1,6 +1,6 @@
 # A broker could not start on a folder that root had marked
 
-An independent tester of the manual (a model) found it. It has no row in the list of known faults, since the fifth release did not have it.
+An independent tester of the manual (a model) found it. The fifth release did not have it.
 
 **How it showed.** The Debian unit runs a broker as its own user. Root ran `broker mark-restored`, which succeeded, and the broker then exited with "open data/anchor: permission denied".
 

@@ -105,7 +105,7 @@ So the rolled-back broker is one of the f faults unless its operator marks it. V
 
 ## An argument that no fix can exist for a pod
 
-This is row R3 of the list of known faults. The proof above covers refusing and waiting, since either breaks progress in its second run. A pod whose two volumes are both rolled back in place has the same files, births, claims and settings as one that was only stopped, and a new process in both cases. So it is the broker r of that proof. Only a counter outside both volumes, written before each vote, could tell the two apart. One that is written at each start would miss a snapshot from the last run.
+The proof above covers refusing and waiting, since either breaks progress in its second run. A pod whose two volumes are both rolled back in place has the same files, births, claims and settings as one that was only stopped, and a new process in both cases. So it is the broker r of that proof. Only a counter outside both volumes, written before each vote, could tell the two apart. One that is written at each start would miss a snapshot from the last run.
 
 An independent reviewer (a model) broke this: on paper, the proof holds for its model, but a pod can keep the counter that it names in an object of its orchestrator, written before each vote, which costs only speed and availability. So it is open.
 

@@ -1,7 +1,5 @@
 # An upgraded cluster that had admitted a voter could not be recovered
 
-This is row 4.4 of the list of known faults.
-
 **How it showed.** A cluster that was founded before the fifth rules voted to admit a voter. From then on every export succeeded and lacked all later changes, `setup join` refused the export, and every broker refused every recovery plan.
 
 **Cause.** The chain does not show an upgrade, so its last configuration had no roster written down. `CheckVote` made the admission again on that, and took the founders to be all the members, the newcomer too. Nobody could follow the link, and brokers dropped it and all later ones without a word. Its votes are in no checkpoint, so it could not be made again.

@@ -1,6 +1,6 @@
 # CI nearly ran out of memory
 
-This is row T13 of the list of known faults. An independent reviewer of the tests (a model) measured it.
+An independent reviewer of the tests (a model) measured it.
 
 **How it showed.** `.ci/run` peaked at 99 GB of 125, and later at 118.
 

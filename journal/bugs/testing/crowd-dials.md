@@ -1,6 +1,6 @@
 # A crowd's bound on dials was raised from 132 to 198
 
-This is row T5 of the list of known faults. An independent reviewer of the tests' history (a model) found it.
+An independent reviewer of the tests' history (a model) found it.
 
 **How it showed.** 71bd062d replaced the bound in `TestOnlyAFewOfACrowdSearchWhileAllRelaysAreSlow`, and gave no reason. With the old bound back, the test counts 140 dials against 132.
 

@@ -2,7 +2,7 @@
 
 All of these failed at `af62766`. [The silent link](../brokers/cut-sibling.md) and [the seed](../groups/last-lane-stays-late.md) have since been fixed.
 
-The audit's two failures are row T10 of the list of known faults. In `relays`, the check was wrong: it waited for producers to hang up on every voter, though they had come to keep f+1. It now expects that, and the run holds. On three cores that two such runs shared, it broke two of its conditions on slowed servers, which was not traced. `outages` has held in each run since, so its failure is neither traced nor cleared.
+The audit had two failures. In `relays`, the check was wrong: it waited for producers to hang up on every voter, though they had come to keep f+1. It now expects that, and the run holds. On three cores that two such runs shared, it broke two of its conditions on slowed servers, which was not traced. `outages` has held in each run since, so its failure is neither traced nor cleared.
 
 `TestSilentLinksBetweenSiblings…/one_link_of_three` takes 1.76 s against its limit of 1.5. It began to fail with `cfae218`, but undoing that made its other case take 2.4 s. So that commit only moved the timing. The case is unchanged, and is marked as a known bug.
 

@@ -1,6 +1,6 @@
 # What the long checks showed under the sixth rules
 
-This belongs to row T12 of the list of known faults: the fifth release's final code had no whole run of them. All were run at `a9b1581c`, on 32 cores that other work kept at a load average of over 100.
+The fifth release's final code had no whole run of these checks. All were run at `a9b1581c`, on 32 cores that other work kept at a load average of over 100.
 
 | Check | Result |
 |---|---|

@@ -1,7 +1,5 @@
 # A second guard hid a planted bug from the simulator
 
-This belongs to row T12 of the list of known faults.
-
 **How it showed.** In a run of all planted bugs, `half-pace-counts-as-flooded` passed all 19 of its seeds unseen.
 
 **Cause.** The sixth rules also ask whether a lane gets more events than most, and the simulator's half-paced lane does not. So the planted bug alone no longer lets its owner keep it. With that guard removed too, seed 919 fails `fair-lanes`, which shows that the check still works.

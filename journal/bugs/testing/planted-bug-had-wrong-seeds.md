@@ -1,7 +1,5 @@
 # A planted bug was played only on seeds that could hardly catch it
 
-This belongs to row T12 of the list of known faults.
-
 **How it showed.** In a run of all planted bugs, `many-keys-replaced-at-once` passed 701 seeds unseen.
 
 **Cause.** Its entry asked for seeds with `stolen-keys`, whose proposals replace one key at a time. Only `reconfigure` proposes several at once.

@@ -1,6 +1,6 @@
 # Tests of open bugs vanished, and the simulator was made gentler
 
-These are rows T3 and T6 of the list of known faults. An independent reviewer of the tests' history (a model) found them.
+An independent reviewer of the tests' history (a model) found them.
 
 **How it showed.** Of the 90 Go tests that were marked as known bugs at `d94c1eb`, 71 were gone by name at `85cfc302`.
 

@@ -1,7 +1,5 @@
 # A worker of the fourth release waited with no error under retired rules
 
-This is part of row R8 of the list of known faults.
-
 **How it showed.** On a cluster that followed version 3 of the rules, `consume --group` of d94c1eb printed nothing until it was killed.
 
 **Cause.** Later brokers [pass on no join](../../decisions/upgrades.md#retiring-the-first-three-rules) under the first three rules, and that worker does not look at the rules first.

@@ -9,7 +9,7 @@
 With only the pacing, on four cores, one stayed unheard for a minute beside brokers of 4f05465. The detector slows only this build, so the likely cause is that the
 others set a pace which it cannot keep.
 
-**The slowed broker is open.** It is part of row R8 of the list of known faults. It repeated in both of two runs under the detector, on three cores and beside the fifth release, where a broker was 33 s behind after a minute. The simulator then gave one broker of four a slow core, and restarted it under load:
+**The slowed broker is open.** It repeated in both of two runs under the detector, on three cores and beside the fifth release, where a broker was 33 s behind after a minute. The simulator then gave one broker of four a slow core, and restarted it under load:
 
 | Times slower | Share of the core used before the restart | Blocks behind, every 10 s for a minute after it |
 |---|---|---|

@@ -46,6 +46,15 @@
 {{- concat $own .server.flags | toJson }}
 {{- end }}
 
+{{- /* It takes a container's limit, which also counts the program's code and the kernel's buffers. Go gets nine tenths. */}}
+{{- define "tallylog.heapLimit" -}}
+{{- $unit := regexFind "[A-Za-z]+$" . }}
+{{- $size := get (dict "" 1 "k" 1e3 "M" 1e6 "G" 1e9 "T" 1e12 "Ki" 1024 "Mi" 1048576 "Gi" 1073741824 "Ti" 1099511627776) $unit }}
+{{- $bytes := mulf (trimSuffix $unit .) $size 0.9 | int64 }}
+{{- if le $bytes 0 }}{{ fail (printf "the memory limit %s must be a size such as 8Gi" .) }}{{ end }}
+{{- $bytes }}
+{{- end }}
+
 {{- define "tallylog.podSpec" -}}
 {{- $s := .server }}
 {{- $secrets := dict "identity" $s.secret "tls" $s.tlsSecret "s3" (include "tallylog.s3Secret" .) }}
@@ -82,9 +91,9 @@ containers:
     args: {{ include "tallylog.commandLine" . }}
     env:
       - {name: XDG_CACHE_HOME, value: /cache}
-      - name: GOMEMLIMIT
-        valueFrom:
-          resourceFieldRef: {resource: limits.memory, divisor: "1"}
+      {{- with (($s.resources).limits).memory }}
+      - {name: GOMEMLIMIT, value: {{ include "tallylog.heapLimit" (toString .) | quote }}}
+      {{- end }}
       {{- if $secrets.s3 }}
       - {name: SSL_CERT_FILE, value: /s3/ca.crt}
       {{- end }}

@@ -90,6 +90,7 @@ task() {
 heading 'Bad values are refused with their cause'
 refused stoers deploy bank-1 --set stoers.a.address=a:1
 refused 'bank-1-relay-a needs the value secret' deploy bank-1 --set relays.a.address=a:1
+refused 'must be a size' deploy bank-1 --set voter.resources.limits.memory=512m
 refused 'needs the value s3Secret' deploy bank-0 --set s3Secret=
 refused 'cannot have the setting state' deploy bank-1 --set voter.settings.state=/data/state
 
@@ -104,6 +105,7 @@ await is_replaced "$first"
 for server in "${voters[@]}" "${others[@]}" "${archivers[@]}"; do start "$server"; done
 for server in "${voters[@]}" "${others[@]}"; do ready "$server"; done
 grep -qP '^Uid:(\t65532){4}$' "/proc/${running[bank-0-voter]}/status"
+grep -qzx GOMEMLIMIT=$(((8 << 30) * 9 / 10)) "/proc/${running[bank-0-voter]}/environ"
 refused 'Read-only file system' touch "/proc/${running[bank-0-voter]}/root/file"
 
 heading 'Payments pass through the gateway to readers and both archives'

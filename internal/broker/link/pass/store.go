@@ -244,7 +244,7 @@ func (p *Passer) receive(g *passage, f transport.Frame) (func(), error) {
 	}
 	ref, manifest, checks := b.Ref, b.Manifest(), ChargedChecks(b)
 	loop.PostLazily(l, func() { p.chargeChecks(g.member, checks) })
-	l.Measures().Observe(measure.Check, measure.Cohort{Since: arrived, Events: b.EventCount()}, l.Now())
+	ObserveChecked(l, b, arrived)
 	return func() {
 		g.count(CostOf(b))
 		g.voter.Send(f.Head, manifest)
@@ -322,4 +322,12 @@ func (m *member) mayWriteAhead(now time.Time) bool {
 // chargeUnkept leaves a debt of at most maxAhead, which is all that can have been written.
 func (m *member) chargeUnkept(now time.Time, bytes int) {
 	m.unkept.ReserveN(now, min(bytes, maxAhead+int(min(m.unkept.TokensAt(now), 0))))
+}
+
+// ObserveChecked times a whole bundle's check, which has just ended.
+func ObserveChecked(l loop.Loop, b *batch.Bundle, arrived time.Time) {
+	now := l.Now()
+	l.Measures().Observe(measure.Check, measure.Cohort{Since: arrived, Events: b.EventCount()}, now)
+	measure.BundleArrived.OfBundle(b.Stream, b.Number, 0).At(arrived)
+	measure.BundleChecked.OfBundle(b.Stream, b.Number, 0).At(now)
 }

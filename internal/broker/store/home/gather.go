@@ -36,6 +36,7 @@ type gatherer struct {
 
 // take checks the runs of a block whose bytes are here, and returns the step that goes on. It runs off the loop.
 func (g *gatherer) take(b *block, arrived time.Time) (step func()) {
+	measure.BlockTold.OfBlock(b.Height, 0).At(arrived)
 	refs, finders := make([]batch.Ref, len(b.names)), make([]func(at, length uint32) *payloads.Hashed, len(b.names))
 	for i := range b.names {
 		refs[i], finders[i] = b.names[i].Ref, g.stores.Peek(b.names[i].Ref)
@@ -71,15 +72,15 @@ func (g *gatherer) take(b *block, arrived time.Time) (step func()) {
 		})
 		b.Bytes = g.buffers(b.Bytes)
 		g.publish(b.Block)
-		if g.time(whole, arrived); len(late) > 0 {
-			g.await(b.names, late, arrived)
+		if g.time(b.Height, whole, arrived); len(late) > 0 {
+			g.await(b.Height, b.names, late, arrived)
 		} else if len(whole) > 0 {
 			g.judge(arrived)
 		}
 	}
 }
 
-func (g *gatherer) await(names []payloads.Name, late []wantedRun, arrived time.Time) {
+func (g *gatherer) await(height uint64, names []payloads.Name, late []wantedRun, arrived time.Time) {
 	var lacking []*lane.Entry
 	var parts []payloads.Part
 	for _, w := range late {
@@ -102,12 +103,12 @@ func (g *gatherer) await(names []payloads.Name, late []wantedRun, arrived time.T
 			ended, late = partWhole(late)
 		}
 		if len(ended) > 0 {
-			g.finish(ended, arrived)
+			g.finish(height, ended, arrived)
 		}
 	})
 }
 
-func (g *gatherer) finish(ended []wantedRun, arrived time.Time) {
+func (g *gatherer) finish(height uint64, ended []wantedRun, arrived time.Time) {
 	var runs []lane.Run
 	var bytes int64
 	g.loop.Go(func() { runs, bytes, _ = check(ended) }, func() {
@@ -116,7 +117,7 @@ func (g *gatherer) finish(ended []wantedRun, arrived time.Time) {
 			growth[i], g.cost = w.Growth, g.cost-w.Cost
 		}
 		g.supply(growth, runs, g.buffers(bytes))
-		g.time(ended, arrived)
+		g.time(height, ended, arrived)
 	})
 }
 
@@ -166,12 +167,13 @@ func check(wanted []wantedRun) (runs []lane.Run, cost int64, others []feed.Growt
 	return runs, cost, others
 }
 
-func (g *gatherer) time(runs []wantedRun, arrived time.Time) {
+func (g *gatherer) time(height uint64, runs []wantedRun, arrived time.Time) {
 	events := measure.Cohort{Since: arrived}
 	for _, w := range runs {
 		events.Events += len(w.rows)
 	}
 	g.loop.Measures().Observe(measure.Gathering, events, g.loop.Now())
+	measure.BlockGathered.OfBlock(height, events.Events).At(g.loop.Now())
 }
 
 // judge counts a block that waits for no more.

@@ -19,8 +19,8 @@ type Strain float64
 const (
 	// A store is cut at worse times the strain of the middle one, and grows at no more than alike times that, or at ease.
 	// In between it keeps its share, so that one which has what it can carry is left alone.
-	worse, alike, ease Strain = 2.5, 1.5, 0.4
-	// A strain that falls to this part of itself in a step needs no further cut.
+	worse, alike, ease Strain = 2.5, 1.5, 0.7
+	// A strain that has fallen to this part of itself in each step, on average since its peak, needs no further cut.
 	falling = 0.9
 	// One cut leaves between these parts of a share, and a share under leastShare is none.
 	deepestCut, lightestCut, leastShare = 0.5, 0.85, 1.0 / 16
@@ -76,7 +76,7 @@ func Judge(stores []*Store) {
 		case s.Strain <= max(ease, alike*lower):
 			s.recover()
 		}
-		s.before, most = s.Strain, max(most, s.Share())
+		s.before, most = max(s.Strain, falling*s.before), max(most, s.Share())
 	}
 	for _, s := range stores {
 		if most > 0 {

@@ -99,3 +99,20 @@ func TestOnlyALastingStrainMovesWorkers(t *testing.T) {
 		t.Errorf("after six its shares are %v and %v", slow.Share(), slow.LastingShare())
 	}
 }
+
+func TestAStrainThatFallsUnevenlyBringsNoFurtherCut(t *testing.T) {
+	stores := []*capacity.Store{{}, {}, {}}
+	judge := func(strains ...capacity.Strain) float64 {
+		for _, stores[0].Strain = range strains {
+			capacity.Judge(stores)
+		}
+		return stores[0].Share()
+	}
+	cut := judge(8)
+	if share := judge(6.5, 5, 4.8, 3.9, 3.6); share < cut {
+		t.Errorf("its share went from %.2f to %.2f", cut, share)
+	}
+	if share := judge(3.6, 3.6, 3.6); share >= cut {
+		t.Errorf("its share is still %.2f, though its strain has stopped falling", share)
+	}
+}

@@ -10,8 +10,8 @@ import (
 )
 
 // A new snapshot is taken after so many blocks, or bytes of their bundles. They bound the time and memory that going back takes.
-// One of many sessions is dear, and serves for more blocks.
-const maxRedoBlocks, maxRedoBytes, sessionsPerBlock = 32, 64 << 20, 128
+// One of many sessions or lanes is dear, and serves for more blocks.
+const maxRedoBlocks, maxRedoBytes, rowsPerBlock = 32, 64 << 20, 128
 
 // These are about the memory that each takes beside payloads.
 const eventBytes, batchBytes = 128, 256
@@ -86,7 +86,7 @@ func (r *replica) remember(b readyBlock) {
 	for _, bundle := range b.bundles {
 		r.redoBytes += len(bundle.Bytes) + eventBytes*bundle.EventCount() + batchBytes*len(bundle.Batches)
 	}
-	if r.redoBytes += len(b.block.Bytes); r.base == nil || len(r.redo) >= maxRedoBlocks+r.base.Sessions()/sessionsPerBlock || r.redoBytes >= maxRedoBytes {
+	if r.redoBytes += len(b.block.Bytes); r.base == nil || len(r.redo) >= maxRedoBlocks+r.base.Rows()/rowsPerBlock || r.redoBytes >= maxRedoBytes {
 		r.base, r.redo, r.redoBytes = nil, nil, 0
 	}
 }

@@ -181,6 +181,7 @@ func (bl *backlog) advance() {
 	for len(bl.blocks) > 0 && bl.blocks[0].missing == 0 && bl.blocks[0].block.Height <= bl.limit {
 		first := bl.pop()
 		bl.cfg.Loop.Measures().Observe(measure.PayloadWait, measure.Cohort{Since: first.decided, Events: batch.EventCount(first.bundles)}, bl.cfg.Loop.Now())
+		measure.BlockComplete.OfBlock(first.block.Height, 0).At(bl.cfg.Loop.Now())
 		bl.ready, bl.handed = first.block.Height, append(bl.handed, first.decided)
 		bl.cfg.Ready(first.block, first.bundles)
 	}
@@ -246,7 +247,7 @@ func (bl *backlog) read(w *want) {
 	if b := bl.writer.pending(w.ref); b != nil {
 		bl.cfg.Loop.Post(func() { done(at, b) })
 	} else {
-		bl.cfg.Stores.Manifest(bl.cfg.Loop, payloads.Name{Ref: w.ref}, done)
+		bl.cfg.Stores.ManifestAt(bl.cfg.Loop, at, payloads.Name{Ref: w.ref}, done)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 func TestRelaysThatChatterCannotPutOffPullsForEver(t *testing.T) {
@@ -80,5 +81,25 @@ func TestManifestsThatFitInMemoryAreNotReadBack(t *testing.T) {
 	}
 	if bl := behindBy(1, manifest); len(bl.wanted) > 1 {
 		t.Errorf("%d bundles must be fetched, of which one never came", len(bl.wanted))
+	}
+}
+
+// askedAt notes the store at which each manifest is sought.
+type askedAt struct {
+	payloads.Stores
+	stores map[batch.Ref]payloads.ID
+}
+
+func (a askedAt) ManifestAt(_ loop.Loop, at payloads.ID, n payloads.Name, _ func(payloads.ID, *batch.Bundle)) {
+	a.stores[n.Ref] = at
+}
+
+func TestABundleIsReadBackFromTheStoreThatSyncedIt(t *testing.T) {
+	bl, asked := behindBy(1, &batch.Bundle{Bytes: []byte{0}}), askedAt{stores: map[batch.Ref]payloads.ID{}}
+	bl.cfg.Stores, bl.ahead = asked, maxKept
+	h := &held{ref: batch.Ref{Stream: 2}, bundle: &batch.Bundle{}, at: 5, synced: true}
+	bl.add(&control.Decided{Block: &control.Block{}, Bundles: []batch.Ref{h.ref}}, []*held{h}, nil)
+	if at := asked.stores[h.ref]; at != h.at {
+		t.Errorf("store %d was asked", at)
 	}
 }

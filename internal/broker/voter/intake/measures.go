@@ -9,6 +9,7 @@ import (
 
 var (
 	windowGauge  = &measure.Gauge{Name: "intake_window_bytes", Help: "The most that one member may have here and not yet executed."}
+	rationGauge  = &measure.Gauge{Name: "intake_ration_bytes_per_second", Help: "What this broker allows of appends because it keeps a group waiting, or 0 if there is no limit."}
 	delayedGauge = &measure.Gauge{Name: "intake_delayed", Help: "1 if new events take much longer to be executed than they can."}
 	pullsGauge   = &measure.Gauge{Name: "intake_pulls", Help: "Bundles being pulled from peers."}
 	paceGauge    = &measure.Gauge{Name: "intake_pace_seconds", Help: "The least time between one producer's batches that the member's relays are told."}
@@ -20,6 +21,7 @@ var (
 func (in *Intake) showControls() {
 	m, now := in.cfg.Loop.Measures(), in.cfg.Loop.Now()
 	m.Show(windowGauge, in.relays.window.Share())
+	m.Show(rationGauge, in.rationer.bytes())
 	m.Show(delayedGauge, measure.Flag(in.Delayed()))
 	m.Show(pullsGauge, float64(len(in.puller.pulls)))
 	var pastWindow, pastShare bool

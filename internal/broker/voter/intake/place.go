@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
@@ -25,6 +27,9 @@ const (
 	idleLoad, idleEmbeddedLoad = 1 << 20, 1 << 15
 	// loadTicks is the number of ticks that a stream's rate is averaged over.
 	loadTicks = 20
+	// A stream is moved off a link that has been lateBy behind other members' at lateTicks more ticks than it was not.
+	// That outlasts the pauses of a fifth of a second that many networks have, which pulls cover.
+	lateBy, lateTicks = 20 * time.Millisecond, 5
 	// evenEnough is the part of a store's load by which it may exceed the least.
 	evenEnough = 1.0 / 4
 	// A member is taken to have one store to spare, and another for each storesPerSpare.
@@ -41,6 +46,8 @@ type placement struct {
 	useful time.Time                // since when moving it would have evened out the stores
 	balked time.Time                // when its relay last failed to go
 	stray  bool                     // it has stayed elsewhere, and gets only the least grant
+	late   int                      // ticks
+	fled   rest                     // since it was last moved for that
 }
 
 func (s *stream) load() float64 {
@@ -147,8 +154,34 @@ func (rs *relays) tendPlaces() {
 		s.placed.rate.Add(rs.window.Rate(s.ID), loadTicks)
 		s.placed.away += tickEvery
 		rs.place(r, s)
+		rs.fleeSlowLink(r, s)
 	})
 	rs.evenOut(rs.cfg.Loop.Now())
+}
+
+// fleeSlowLink moves a stream that keeps coming late, while most come in time. Its member can execute no block without it, and the
+// fault is mostly in one store or one link. Where it is the relay's, a move changes nothing, so each is followed by a longer rest.
+func (rs *relays) fleeSlowLink(r *relayConn, s *stream) {
+	p, now := &s.placed, rs.cfg.Loop.Now()
+	behind := r.trail.behind(now)
+	if behind < max(lateBy, rs.cfg.LeastDelay()) || now.Sub(r.heard) >= credit.Silence || r.held() {
+		p.late = max(p.late-1, 0)
+		return
+	}
+	if p.late = min(p.late+1, lateTicks); p.late < lateTicks || r.store.id != p.at || now.Before(p.fled.until) || 2*rs.lag() >= behind {
+		return
+	}
+	others := slices.DeleteFunc(rs.stores.in(wire.StoreCondition_SERVING), func(st *store) bool { return st == r.store || st.cut > r.store.cut })
+	if len(others) == 0 {
+		return
+	}
+	if now.Sub(p.fled.until) > maxRest {
+		p.fled.span = 0
+	}
+	span := loop.Backoff(p.fled.span, moveEvery, maxRest)
+	p.late, p.fled, p.balked = 0, rest{now.Add(span), span}, now
+	rs.weigh(s)
+	rs.send(r, s, rs.taker(others, s), "its bundles come late")
 }
 
 // evenOut makes the one move that most lowers the greater level of two stores, if it has been worthwhile for long enough.

@@ -304,6 +304,14 @@ func (t *trail) brought(number uint64, now time.Time) {
 	}
 }
 
+// behind returns how late the relay is while it owes a bundle, or else zero.
+func (t *trail) behind(now time.Time) time.Duration {
+	if t.since.IsZero() {
+		return 0
+	}
+	return max(now.Sub(t.since), t.lagAt(now))
+}
+
 func (t *trail) lagAt(now time.Time) time.Duration {
 	if now.After(t.until) {
 		return 0

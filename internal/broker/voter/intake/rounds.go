@@ -87,9 +87,9 @@ func (s *stream) advance() (advanced bool) {
 
 // review reports what is synced, unless the rest of a beat is about to be.
 func (rs *rounds) review() {
-	beat, apart := rs.cfg.Beat()
+	beat, free := rs.cfg.Beat()
 	now := rs.cfg.Loop.Now()
-	if rs.alarm.Stop(); apart {
+	if rs.alarm.Stop(); free {
 		rs.streams.hold()
 		return
 	}

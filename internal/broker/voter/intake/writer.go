@@ -106,6 +106,7 @@ func (w *writer) finish(h *held, err error) {
 	if h.synced = err == nil && w.stores.get(h.at) != nil; h.synced {
 		now := w.cfg.Loop.Now()
 		w.cfg.Loop.Measures().Observe(measure.Sync, measure.Cohort{Since: h.since, Events: h.bundle.EventCount()}, now)
+		measure.BundleSynced.OfBundle(h.ref.Stream, h.ref.Number, 0).At(now)
 		h.since = now
 	}
 	if h.lost {

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/voter/order/timing"
@@ -43,44 +44,68 @@ func (o *Order) considerHeir() {
 	}
 	if best, found := timing.Heir(cluster, term, rows, func(id wire.Seat) time.Duration { return o.latenessOf(o.peers[id]) }); found {
 		o.cfg.Log.Info("resigning to a leader that is better placed", "heir", cluster.Roster().Leader(best))
-		frame := o.pingFrame()
-		frame.GetPing().HeirsTerm = best
-		o.ping(frame)
-		o.makeWay(best)
+		o.succession.MakeWay(best, nextTurn(cluster, term))
+		o.resignTo(best)
 	}
 }
 
-// leaveCrowding passes the lead to whoever has the next turn, so liars gain nothing by claiming to be quiet.
-func (o *Order) leaveCrowding() {
-	var others []time.Duration
-	for _, p := range o.voters {
-		if p.id != o.self && o.isVoting(p) && !o.isLate(p) {
-			lag := o.latenessOf(p) // all that a broker of an earlier release says
-			if p.link != nil {
-				lag = max(lag, p.link.lag)
-			}
-			others = append(others, lag)
+// lagsAfter lists the other voters in the order in which they lead after one.
+func (o *Order) lagsAfter(seat wire.Seat) (lags timing.Lags) {
+	at := slices.IndexFunc(o.voters, func(p *peer) bool { return p.id == seat })
+	for _, p := range slices.Concat(o.voters[at+1:], o.voters[:max(at, 0)]) {
+		switch {
+		case p.id == o.self:
+			lags = append(lags, o.lag.Mean())
+		case o.isVoting(p) && !o.isLate(p):
+			lags = append(lags, max(o.latenessOf(p), p.link.lag)) // a broker of an earlier release says only the first
+		default:
+			lags = append(lags, timing.Unfit)
 		}
 	}
-	if o.succession.Crowding(o.delays(), o.lag.Mean(), others, o.ticker.worked, o.core.Leader() == o.self && !o.core.Complained()) {
-		o.cfg.Log.Info("resigning, since this machine is short of processors and others are not")
-		o.core.Complain()
+	return lags
+}
+
+// leaveCrowding passes the lead to the first in turn that is clearly quieter. One that is as crowded
+// may be far behind, and would hold up every block until it was deposed.
+func (o *Order) leaveCrowding() {
+	leads := o.core.Leader() == o.self && !o.core.Complained()
+	passed, resign := o.succession.Crowding(o.delays(), o.lag.Mean(), o.lagsAfter(o.self), o.ticker.worked, leads)
+	if !resign {
+		return
 	}
+	term := o.core.Stage().Term + 1
+	if o.mayNameHeir(0) {
+		term += uint64(passed)
+	}
+	o.cfg.Log.Info("resigning, since this machine is short of processors and others are not", "heir", o.seating.Leader(term))
+	o.succession.PassOn(term)
+	o.resignTo(term)
 }
 
 // takeHeir takes a peer's word that it resigns. Liars that pass the lead between them must wait twice as long each time.
 func (o *Order) takeHeir(p *peer, term uint64) {
-	if p.id == o.core.Leader() && o.core.Stage().Term < term && term < o.nextTurn() &&
-		o.mayNameHeir(timing.Tenure/2) && o.peers[o.seating.Leader(term)].record.SteadyFor(o.clock.now(), timing.Tenure/2) {
-		o.makeWay(term)
+	now, next, again := o.clock.now(), o.core.Stage().Term+1, nextTurn(o.state.Cluster(), o.core.Stage().Term)
+	switch {
+	case p.id != o.core.Leader() || term < next || term >= again || !o.mayNameHeir(0):
+		return
+	case !o.delays().Far() && p.record.Rested(now) && o.lagsAfter(p.id).MayPass(o.state.Cluster(), int(term-next)):
+		o.succession.PassOn(term)
+	case o.mayNameHeir(timing.Tenure/2) && o.peers[o.seating.Leader(term)].record.SteadyFor(now, timing.Tenure/2):
+		o.succession.MakeWay(term, again)
+	default:
+		return
 	}
+	o.core.ComplainUpTo(term - 1)
 }
 
-func (o *Order) nextTurn() uint64 {
-	return o.core.Stage().Term + uint64(len(o.state.Cluster().Roster().Held()))
+// nextTurn returns the term in which the leader of one leads again.
+func nextTurn(cluster *identity.Cluster, term uint64) uint64 {
+	return term + uint64(len(cluster.Roster().Held()))
 }
 
-func (o *Order) makeWay(term uint64) {
-	o.succession.MakeWay(term, o.nextTurn())
+func (o *Order) resignTo(term uint64) {
+	frame := o.pingFrame()
+	frame.GetPing().HeirsTerm = term
+	o.ping(frame)
 	o.core.ComplainUpTo(term - 1)
 }

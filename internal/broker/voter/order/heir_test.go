@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
@@ -59,6 +60,70 @@ func (c *cluster) stutter(p *simhost.Process, until time.Duration) {
 		p.Thaw()
 		c.RunFor(23 * time.Millisecond)
 	}
+}
+
+// The next in turn is short of processors too. If it hears everything late, it would lead for a timeout and propose nothing.
+func TestACrowdedLeaderPassesOverACrowdedBroker(t *testing.T) {
+	t.Parallel()
+	for name, next := range map[string]struct{ leaders, lag, behind time.Duration }{
+		"far more crowded, and behind": {4 * time.Millisecond, 20 * time.Millisecond, 400 * time.Millisecond},
+		"a little less crowded":        {4 * time.Millisecond, 3 * time.Millisecond, 0},
+		"far less, but still crowded":  {6 * time.Millisecond, 2 * time.Millisecond, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := running(t, 7, 1)
+			c.brokers[0].TimerLag, c.brokers[1].TimerLag = next.leaders, next.lag
+			for b := c.brokers[1]; b.Latency < next.behind; c.RunFor(20 * time.Millisecond) {
+				b.Latency += 10 * time.Millisecond
+			}
+			c.RunFor(5 * time.Second)
+			c.wantTerm(c.brokers[3], 2)
+			c.atMost("stall", c.stall(), 30*time.Millisecond)
+			if slices.ContainsFunc(c.chain, func(b *control.Block) bool { return b.Term == 1 }) {
+				t.Error("the crowded broker has led")
+			}
+		})
+	}
+}
+
+// Every honest machine is late, and the liars claim not to be. The one that leads names the other, which it would reach past broker 2.
+func TestLiarsCannotPassOverTheQuietestHonestBroker(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	c.gang = []wire.Seat{0, 4}
+	for id, lag := range map[int]time.Duration{1: 5, 2: 4, 3: 5, 5: 5, 6: 5} {
+		c.brokers[id].TimerLag = lag * time.Millisecond
+	}
+	c.RunFor(3 * time.Second)
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
+		if ping := frame.GetPing(); ping != nil && from == 0 {
+			ping.HeirsTerm = 4
+		}
+	}
+	c.RunFor(2 * time.Second)
+	c.wantTerm(c.brokers[2], 0)
+}
+
+// The brokers between the two liars are the most crowded. The first liar names the second whenever it leads, and the others resign.
+func TestALiarThatHasJustLostATermPassesOverNobody(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	c.gang = []wire.Seat{0, 3}
+	c.brokers[1].TimerLag, c.brokers[2].TimerLag = 5*time.Millisecond, 5*time.Millisecond
+	c.RunFor(time.Second)
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
+		if ping := frame.GetPing(); ping != nil && from == 0 {
+			ping.HeirsTerm = c.brokers[0].term() + 3
+		}
+	}
+	c.await(time.Second, "the second liar", func() bool { return c.brokers[4].term() == 3 })
+	for _, b := range c.brokers[3:] {
+		c.RunFor(50 * time.Millisecond)
+		b.order.Resign()
+	}
+	c.RunFor(2 * time.Second)
+	c.wantTerm(c.brokers[4], 7)
 }
 
 func TestALeaderOnACrowdedMachineResignsThoughTheOthersAreALittleLate(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // loadBySteadyTime is load with requests that are dated as a client would, since an outage leaves steady time behind the calendar.
@@ -51,4 +52,39 @@ func TestALeaderInheritsNoSlownessFromAnOutage(t *testing.T) {
 			c.atMost("the time for which the slow leader stayed", c.Elapsed()-from, 10*time.Second)
 		})
 	}
+}
+
+// Liar 3 says that it votes and does not, so a restarted follower is in every quorum. That one may have written in this term, and
+// sits it out. The leader never complains, so all wait for the other follower, whose patience is at its most.
+func TestPatienceDoesNotKeepATermThatARestartedBrokerSitsOut(t *testing.T) {
+	t.Parallel()
+	restartUnderPatience(t, 3)
+}
+
+// A liar could claim as many restarts, so followers stop heeding them.
+func TestPatienceKeepsNoTermHoweverOftenABrokerRestarts(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	restartUnderPatience(t, 8)
+}
+
+func restartUnderPatience(t *testing.T, times int) {
+	c := running(t, 4, 1)
+	for term := range uint64(16) {
+		resignation := agree.Sign(c.keys.Notary(wire.Seat(term%4)), c.complaint(term))
+		for _, b := range c.brokers {
+			b.order.Step(&wire.Agreement{Vote: resignation.Signed})
+		}
+		c.RunFor(50 * time.Millisecond)
+	}
+	c.gang = []wire.Seat{3}
+	c.withhold(func(from, _ wire.Seat, _ agree.Claim) bool { return from == 3 })
+	c.wantTerm(c.brokers[2], 16)
+	c.measure()
+	for range times {
+		c.brokers[1].process.Kill()
+		c.start(c.brokers[1])
+		c.awaitProgress(2*time.Minute, c.brokers[:3]...)
+	}
+	c.atMost("stall", c.stall(), 2*time.Second)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/voter/order/pace"
 	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 // Fed takes the workers after an executed block, and how many lanes that gave events. Calls must not overlap.
@@ -36,6 +37,7 @@ func (o *Order) sawProposal(height uint64) bool { return o.proposalAt(height).he
 func (o *Order) noteProposal(height uint64) {
 	if !o.sawProposal(height) {
 		*o.proposalAt(height) = firstProposal{height: height, at: o.cfg.Loop.Now()}
+		measure.BlockProposed.OfBlock(height, 0).At(o.cfg.Loop.Now())
 		o.restartPace()
 		o.planReport()
 	}

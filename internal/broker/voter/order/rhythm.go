@@ -25,20 +25,21 @@ type rhythm struct {
 
 type agreedBeat struct {
 	tempo.Beat
-	apart bool
+	free bool
 }
 
-// Beat returns the cluster's, and whether the brokers are at different sites. Bundles then reach them at different times, so none reports on the beat.
-func (o *Order) Beat() (beat tempo.Beat, apart bool) {
+// Beat returns the cluster's, and whether blocks go free of it, so that this broker does not report on it.
+func (o *Order) Beat() (beat tempo.Beat, free bool) {
 	shown := o.rhythm.shown.Load()
-	return shown.Beat, shown.apart
+	return shown.Beat, shown.free
 }
 
 func (r *rhythm) length() time.Duration { return r.shown.Load().Length }
 
 // tune follows the peers' last pongs.
 func (r *rhythm) tune(voters []*peer, live func(*peer) bool, faulty int, c pace.Conditions, streams tempo.Load) {
-	r.wish = tempo.Wish(r.length(), c.Needed(streams))
+	needed, free := c.Needed(streams)
+	r.wish = tempo.Wish(r.length(), needed)
 	var readings []tempo.Reading
 	var wishes []time.Duration
 	for _, p := range voters {
@@ -49,11 +50,11 @@ func (r *rhythm) tune(voters []*peer, live func(*peer) bool, faulty int, c pace.
 		}
 	}
 	r.ahead = tempo.Midpoint(r.ahead, readings, len(voters), faulty)
-	r.show(quorum.Median(wishes), c.Distance > pace.FarApart)
+	r.show(quorum.Median(wishes), free)
 }
 
-func (r *rhythm) show(length time.Duration, apart bool) {
-	r.shown.Store(&agreedBeat{tempo.Beat{Length: length, Zero: r.began.Add(-r.ahead)}, apart})
+func (r *rhythm) show(length time.Duration, free bool) {
+	r.shown.Store(&agreedBeat{tempo.Beat{Length: length, Zero: r.began.Add(-r.ahead)}, free})
 }
 
 // takeRhythm follows the timing of a pong.

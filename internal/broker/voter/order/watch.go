@@ -53,6 +53,11 @@ func (o *Order) tendWatch() {
 		o.sendDue(agree.Everyone, w.Due())
 	}
 	o.complain(complaint)
+	for _, p := range o.voters {
+		if !o.core.Complained() && o.isVoting(p) && o.core.MaySitOut(p.id, p.excused) {
+			o.complain(w.JudgeSitOut(o.delays(), o.position(), p.id))
+		}
+	}
 	o.complain(w.JudgeWindow(o.delays(), o.position().Gap, o.succession.Strict(o.core.Stage().Term)))
 }
 

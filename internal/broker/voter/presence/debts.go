@@ -15,6 +15,7 @@ import (
 type debts struct {
 	byWorker map[wire.WorkerID]*wire.Debt
 	statedAt time.Time
+	owing    bool // by the last statement, which counts for longer unless another follows
 }
 
 // Owes takes the owners that one feed keeps waiting. It must be told again while they do. It is safe from any loop.
@@ -28,11 +29,11 @@ func (p *Presence) Owes(owed *wire.Debts) {
 	})
 }
 
-// state returns the encoded debts if any are due, and forgets them. Members share a statement
+// state returns the encoded debts if a statement is due, and forgets them. Members share a statement
 // evenly, so that none can crowd out another's.
-func (d *debts) state(now time.Time, cluster *identity.Cluster, workers group.Workers) []byte {
-	if len(d.byWorker) == 0 || now.Sub(d.statedAt) < restateEvery || cluster.Rules() < identity.SeventhRules {
-		return nil
+func (d *debts) state(now time.Time, cluster *identity.Cluster, workers group.Workers) (encoded []byte, due bool) {
+	if len(d.byWorker) == 0 && !d.owing || now.Sub(d.statedAt) < restateEvery || cluster.Rules() < identity.SeventhRules {
+		return nil, false
 	}
 	type ranked struct {
 		*wire.Debt
@@ -54,6 +55,6 @@ func (d *debts) state(now time.Time, cluster *identity.Cluster, workers group.Wo
 		}
 	}
 	clear(d.byWorker)
-	d.statedAt = now
-	return wire.Encode(stated)
+	d.statedAt, d.owing = now, len(stated.Workers) > 0
+	return wire.Encode(stated), true
 }

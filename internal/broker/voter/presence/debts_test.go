@@ -35,3 +35,22 @@ func TestDebtsAreStatedOnceAndNoMemberCrowdsOutAnothers(t *testing.T) {
 		t.Errorf("the statement names %v, want %v", workers, want)
 	}
 }
+
+func TestABrokerSaysOnceThatItsDebtsArePaid(t *testing.T) {
+	b := newBroker(t)
+	worker := b.join(b.keys.Credential(1, identity.Worker))
+	b.decide(time.Second)
+	for range 4 {
+		b.presence.Owes(&wire.Debts{Workers: []*wire.Debt{debtOf(worker, 1)}})
+		b.decide(250 * time.Millisecond)
+	}
+	if b.clears > 0 {
+		t.Fatal("it said so before they were")
+	}
+	if b.decide(time.Second); b.clears != 1 {
+		t.Fatalf("it said so %d times within a second", b.clears)
+	}
+	if b.decide(5 * time.Second); b.clears != 1 {
+		t.Errorf("it said so %d times", b.clears)
+	}
+}

@@ -10,6 +10,7 @@ package presence
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
@@ -92,11 +93,11 @@ func (p *Presence) Executed(block *state.Executed) {
 			return
 		}
 		if silent, unheard := p.silence.accuse(cluster, workers); len(silent)+len(unheard) > 0 {
-			p.submit(cluster, recovery, &wire.Silence{Time: steady, Workers: silent, Unheard: wire.PackIDs(unheard...)})
+			p.submit(cluster, recovery, 2*group.SilenceLifetime, &wire.Silence{Time: steady, Workers: silent, Unheard: wire.PackIDs(unheard...)})
 		}
 		// These go apart, so that both fit a request.
-		if debts := p.debts.state(p.silence.now, cluster, workers); len(debts) > 0 {
-			p.submit(cluster, recovery, &wire.Silence{Time: steady, Debts: debts})
+		if debts, due := p.debts.state(p.silence.now, cluster, workers); due {
+			p.submit(cluster, recovery, group.DebtsMayTrail, &wire.Silence{Time: steady, Debts: debts})
 		}
 	})
 }
@@ -168,10 +169,10 @@ func (p *Presence) update(c *caller) (cost int) {
 }
 
 // submit signs a statement of silence, and hands it to agreement.
-func (p *Presence) submit(cluster *identity.Cluster, recovery uint64, statement *wire.Silence) {
+func (p *Presence) submit(cluster *identity.Cluster, recovery uint64, lasts time.Duration, statement *wire.Silence) {
 	request, err := p.config.Credential.SignRequest(cluster, &wire.Request{
 		Nonce:    loop.Random(p.config.Loop, identity.NonceSize),
-		Expires:  statement.Time + int64(2*group.SilenceLifetime),
+		Expires:  statement.Time + int64(lasts),
 		Recovery: recovery,
 		Op:       &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: statement}}},
 	})

@@ -33,6 +33,7 @@ type broker struct {
 	accused []uint64
 	unheard [][]uint64    // of each statement that lists any
 	debts   []*wire.Debts // likewise
+	clears  int           // statements that have nothing
 	delayed bool
 
 	presence *presence.Presence
@@ -54,6 +55,9 @@ func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
 			}
 			if debts := new(wire.Debts); len(statement.Debts) > 0 && wire.Decode(statement.Debts, debts) == nil {
 				b.debts = append(b.debts, debts)
+			}
+			if len(statement.Workers)+len(statement.Unheard)+len(statement.Debts) == 0 {
+				b.clears++
 			}
 		},
 	})

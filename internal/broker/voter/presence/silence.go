@@ -40,6 +40,8 @@ type silence struct {
 	listedAt      time.Time // the unheard, which are all listed at once so that overload draws few statements
 	calmUntil     time.Time // no pass over the workers can find anything before this
 	seatlessAt    time.Time // when the broker last had no vote
+	startedAt     time.Time // of the broker's first block
+	returnedAt    time.Time // when the latest awaited worker was heard
 	steady        int64
 	delayedFor    time.Duration // in all
 	// The latest outage ended at resumedAt, and its backlog ends at settledAt.
@@ -62,6 +64,7 @@ type watch struct {
 	grantedAt     time.Time // of the first lane that it was given since it was last heard, if any
 	hungUpAt      time.Time // zero unless that caller's connection has closed
 	spared        bool      // it has had a fresh start since it was last heard
+	awaited       bool      // its session is from before the broker started, and it has not been heard
 	statedAt      time.Time
 	accusedUntil  int64 // in steady time
 	reach
@@ -72,7 +75,9 @@ func (s *silence) tick(now time.Time, steady int64, delayed bool) {
 		for _, w := range s.watches {
 			s.excuse(w, gap)
 		}
-		if !s.now.IsZero() {
+		if s.now.IsZero() {
+			s.startedAt = now
+		} else {
 			s.resumedAt, s.settledAt = now, now.Add(min(max(s.settledAt.Sub(s.now), 0)+gap, longestBacklog))
 		}
 	} else if delayed {
@@ -105,7 +110,7 @@ func (s *silence) follow(cluster *identity.Cluster, workers group.Workers, chang
 		}
 		if s.watches[w.ID] == nil {
 			timeout := time.Duration(cluster.Group(w.Group).GetSessionTimeout())
-			s.watches[w.ID] = &watch{timeout: timeout, heardAt: s.now, promisedUntil: s.now.Add(timeout), delayedFor: s.delayedFor}
+			s.watches[w.ID] = &watch{timeout: timeout, heardAt: s.now, promisedUntil: s.now.Add(timeout), delayedFor: s.delayedFor, awaited: s.now.Equal(s.startedAt)}
 		}
 		s.watches[w.ID].noteGrants(w.Assignment.Grants, s.now)
 	}
@@ -131,6 +136,9 @@ func (s *silence) heard(c *caller, now time.Time) bool {
 	promise := min(max(cmp.Or(time.Duration(c.unanswered.Promise), w.timeout), w.timeout/2), slowTimeouts*w.timeout)
 	if c.unanswered.Promise = int64(promise); now.Add(promise).After(w.promisedUntil) {
 		w.promisedUntil = now.Add(promise)
+	}
+	if w.awaited {
+		w.awaited, s.returnedAt = false, now
 	}
 	w.caller, w.heardAt, w.hungUpAt, w.grantedAt = c, now, time.Time{}, time.Time{}
 	w.beatAt, w.slow, w.delayedFor, w.spared = now, c.unanswered.Slow, s.delayedFor, false
@@ -162,6 +170,10 @@ func (s *silence) allowed(w *watch, member wire.MemberID) time.Duration {
 	// a worker can say that it is slow. One that was there to the end of the outage has time for that.
 	if w.caller != nil && s.resumedAt.Sub(w.beatAt) < timeout && w.heardAt.Before(s.settledAt) {
 		allowed = max(allowed, min(max(s.settledAt.Sub(w.heardAt), 0)+timeout, slowTimeouts*timeout))
+	}
+	// All dial a restarted broker at once. While others are still getting in, this one may be next.
+	if w.awaited && s.now.Sub(s.returnedAt) < timeout/2 {
+		return slowTimeouts * timeout
 	}
 	return allowed
 }

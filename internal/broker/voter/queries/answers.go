@@ -33,6 +33,8 @@ func (s *Server) deny(peer identity.Peer, topic wire.TopicID, roles identity.Rol
 	switch {
 	case !peer.Roles.Has(roles):
 		return refuse(wire.Refusal_DENIED, "that takes one of these roles: "+roles.String())
+	case topic != 0 && s.cfg.Trust.Cluster().Topic(topic) == nil:
+		return &wire.QueryAnswer{Refusal: identity.TopicAbsence(s.cfg.Trust.Cluster().Config, topic)}
 	case !s.cfg.Trust.Cluster().MayRead(peer.Member, topic):
 		return refuse(wire.Refusal_DENIED, "the member may not read the topic")
 	}

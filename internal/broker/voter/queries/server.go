@@ -234,6 +234,12 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 }
 
 func (s *Server) answer(h History, peer identity.Peer, query *wire.Query, bundle *fetch) (*wire.QueryAnswer, error) {
+	// Offsets and hashes are still given, since by those a client that was left running finds out what was lost.
+	if query.GetEvent() != nil || query.GetRecords() != nil {
+		if closure := identity.ReadingClosure(s.cfg.Trust.Cluster(), peer); closure != nil {
+			return &wire.QueryAnswer{Refusal: closure}, nil
+		}
+	}
 	switch q := query.GetQuestion().(type) {
 	case *wire.Query_Offsets:
 		if denial := s.deny(peer, wire.TopicID(q.Offsets.GetTopic()), historyRoles); denial != nil {

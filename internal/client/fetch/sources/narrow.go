@@ -17,6 +17,8 @@ const FullPatience = 15 * time.Second
 const (
 	// longQueue is more than a frame waits on a link with room to spare.
 	longQueue = 100 * time.Millisecond
+	// A link is filling from when f+1 sources' frames have waited for shortQueue, for twice as long, until fillingLasts later.
+	shortQueue, fillingLasts = 25 * time.Millisecond, 2 * time.Second
 	// Clocks drift and routes change, so the time of an empty link may rise by one part in so many of the time that passes.
 	driftParts = 100
 	// A link counts as full for at most longestTail after its sources' strain, and then as narrow for narrowLasts.
@@ -28,6 +30,8 @@ type Transit struct {
 	transport.Strain
 	least       time.Duration // from sending to arrival, with the difference of the two clocks
 	last, clear time.Time     // when a frame last came, and one that ended a queue or began one
+	brisk       time.Time     // the same for a short queue
+	queued      time.Duration // of the last frame
 }
 
 // Note takes a queue for strain once it has stood for longer than one pause, whose frames would all come together.
@@ -37,12 +41,31 @@ func (t *Transit) Note(sent int64, now time.Time) {
 		t.least = took
 	}
 	t.least, t.last = min(t.least+gap/driftParts, took), now
-	if queued := took - t.least; queued < max(longQueue, 2*gap) {
+	if t.queued = took - t.least; t.queued < max(shortQueue, 2*gap) {
+		t.brisk = now
+	}
+	if queued := t.queued; queued < max(longQueue, 2*gap) {
 		t.clear = now
 	} else if now.Sub(t.clear) > OnePause {
 		t.Since, t.Until = t.clear, now.Add(min(queued, transport.StrainLasts))
 	}
 }
+
+// Queued reports whether the connection's frames now stand in a queue, if only a short one.
+func (t *Transit) Queued(now time.Time) bool {
+	return t.Waited(now) && t.last.Sub(t.brisk) > 2*shortQueue
+}
+
+// Waited reports whether a frame has just come that met any queue.
+func (t *Transit) Waited(now time.Time) bool {
+	return t.queued > shortQueue/2 && now.Sub(t.last) < longQueue
+}
+
+// NoteQueue says that those of f+1 sources do.
+func (c *Conditions) NoteQueue(now time.Time) { c.queuedAt = now }
+
+// Filling reports whether that was so lately. It is known long before LinkFull, and excuses no wait beyond OnePause.
+func (c *Conditions) Filling(now time.Time) bool { return now.Sub(c.queuedAt) < fillingLasts }
 
 // NoteStrains takes each source's latest spell of strain, and reports whether they show a link full that was not.
 func (c *Conditions) NoteStrains(spells []transport.Strain, witnesses int, now time.Time) (filled bool) {

@@ -32,6 +32,7 @@ type Conditions struct {
 
 	// The link is taken for full until the first, since f+1 sources were strained until the second.
 	fullUntil, strainedUntil time.Time
+	queuedAt                 time.Time // when the frames of f+1 sources last stood in a short queue
 	// After an outage: the end of its aftermath, and of the time for which f+1 sources were sending.
 	aftermathUntil, busyUntil time.Time
 }
@@ -75,20 +76,34 @@ func (c *Conditions) NoteQueueing(d time.Duration) { c.queueing.Add(d, 4) }
 // skew is how far apart honest sources' copies may come. Where most brokers are delayed, or the
 // consumer is too busy or its link too narrow to read them in turn, a spare would only add to the work.
 func (c *Conditions) skew(now time.Time) time.Duration {
-	skew := max(c.tick, shortage(c.lateness.Mean))
 	if c.delayed || c.Narrow(now) {
-		return max(skew, delivery.MaxTick)
+		return max(c.ownSkew(), delivery.MaxTick)
 	}
-	return skew
+	return c.ownSkew()
 }
 
+func (c *Conditions) ownSkew() time.Duration { return max(c.tick, shortage(c.lateness.Mean)) }
+
 // Spread is how long a sound source may trail the first.
-func (c *Conditions) Spread(now time.Time) time.Duration {
-	return max(basePatience+c.skew(now)*3/2+c.roundTrip/2, patiencePerQueueing*c.queueing.Mean)
+func (c *Conditions) Spread(now time.Time) time.Duration { return c.spreadAt(c.skew(now)) }
+
+func (c *Conditions) spreadAt(skew time.Duration) time.Duration {
+	return max(basePatience+skew*3/2+c.roundTrip/2, patiencePerQueueing*c.queueing.Mean)
 }
 
 // Patience is how long a new event may lack copies.
 func (c *Conditions) Patience(now time.Time) time.Duration { return max(c.Spread(now), MinPatience) }
+
+// BriefPatience is Patience for a consumer that can find a broker which is on time, even if most are delayed.
+func (c *Conditions) BriefPatience() time.Duration { return max(c.spreadAt(c.ownSkew()), MinPatience) }
+
+// LeastPatience is BriefPatience, unless the consumer must save on spares.
+func (c *Conditions) LeastPatience(frugal bool, now time.Time) time.Duration {
+	if frugal {
+		return c.Patience(now)
+	}
+	return c.BriefPatience()
+}
 
 // VoucherPatience is the same for a commit's vouchers.
 func (c *Conditions) VoucherPatience(now time.Time) time.Duration {

@@ -40,6 +40,7 @@ type Lane struct {
 	copies    []*Copy   // at most one for each broker
 	verified  lane.Head // f+1 brokers agree up to here
 	anchored  bool      // verified.Chain is known, which takes one verified event
+	passed    passed
 }
 
 // NewLane starts at an offset. witnesses must be f+1.
@@ -111,6 +112,7 @@ func (l *Lane) Advance(events []Event) ([]Event, Findings) {
 		found.Cost += delivery.Cost(e.event)
 	}
 	head := lane.Head{End: truth.known, Chain: *truth.chainAt(truth.known)}
+	l.notePassed(truth)
 	for _, c := range l.copies {
 		c.forget(head.End, found.Cost)
 	}
@@ -176,6 +178,14 @@ func (c *Copy) Pending() *Claim {
 	return nil
 }
 
+// Height is that of the block which, by the copy, has the first unverified event. It is 0 if the copy does not say.
+func (c *Copy) Height() uint64 {
+	if len(c.entries) == 0 {
+		return 0
+	}
+	return c.entries[0].origin.Height
+}
+
 // LastAtBlock reports whether the broker's last head is that of a block, and not below the verified end.
 func (c *Copy) LastAtBlock() bool { return len(c.claims) > 0 && c.claims[len(c.claims)-1].Latest }
 
@@ -236,6 +246,6 @@ func (l *Lane) AdvanceLost(events []Event, most int) []Event {
 		}
 		c.forget(from+count, cost)
 	}
-	l.verified, l.anchored = lane.Head{End: from + count}, false
+	l.verified, l.anchored, l.passed = lane.Head{End: from + count}, false, passed{}
 	return append(events, make([]Event, count)...)
 }

@@ -32,6 +32,8 @@ type Problem struct {
 	Quotas map[int]int
 	// Even lifts the ceiling of a small group as far as any even plan could need.
 	Even bool
+	// Slipping lists members that gain no lane while there is other room. That can end at any moment, so it raises no ceiling.
+	Slipping []int
 }
 
 // Lane is one that is to have a worker.
@@ -75,6 +77,9 @@ func (p *Problem) Solve() (changed []int) {
 			shares[l.Worker].add(l, 1)
 		}
 	}
+	if len(orphans) == 0 && even(shares) { // as in most blocks of a handoff
+		return nil
+	}
 	slices.SortStableFunc(orphans, func(a, b int) int { return cmp.Compare(p.Lanes[b].Load, p.Lanes[a].Load) })
 
 	takers := newQueue(shares, poorer)
@@ -84,7 +89,19 @@ func (p *Problem) Solve() (changed []int) {
 	return append(orphans, p.balance(takers, shares)...)
 }
 
+// even reports whether no worker has two lanes more than another.
+func even(shares []share) bool {
+	fewest, most := Unlimited, 0
+	for i := range shares {
+		fewest, most = min(fewest, shares[i].count), max(most, shares[i].count)
+	}
+	return most <= fewest+1
+}
+
 func (p *Problem) balance(takers *queue, shares []share) (changed []int) {
+	if even(shares) {
+		return nil
+	}
 	givers := newQueue(shares, richer)
 	var held map[int][]int
 	for p.findTaker(takers) && takers.shares[0].reluctance() == 0 && givers.Len() > 0 && givers.first().count > takers.first().count+1 {
@@ -157,10 +174,12 @@ func (p *Problem) evenest(lanes []int, giver, taker uint64) int {
 	return i
 }
 
-// findTaker drops takers until the first is one whose member may take a lane, or none is left.
+// findTaker leaves first a taker whose member may take a lane, if there is any. Allowances only fall, so all others can go together.
 func (p *Problem) findTaker(takers *queue) bool {
-	for takers.Len() > 0 && p.Allowances[p.Members[takers.first().worker]] == 0 {
-		heap.Pop(takers)
+	full := func(s share) bool { return p.Allowances[p.Members[s.worker]] == 0 }
+	if takers.Len() > 0 && full(takers.first()) {
+		takers.shares = slices.DeleteFunc(takers.shares, full)
+		heap.Init(takers)
 	}
 	return takers.Len() > 0
 }

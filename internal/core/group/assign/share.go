@@ -56,6 +56,9 @@ func (p *Problem) caps(limits []int, faulty, spread int) (ceilings, caps []int) 
 	}
 
 	caps = slices.Clone(limits)
+	for _, member := range p.Slipping {
+		caps[member] = 0
+	}
 	short := len(p.Lanes)
 	for member := range caps {
 		if caps[member] != Unlimited {

@@ -46,6 +46,8 @@ const (
 	Withheld
 )
 
+func (o Offer) String() string { return [...]string{"offered", "in doubt", "withheld"}[o] }
+
 // Review is what holds for all the lanes of a group. Its times are elapsed ones.
 type Review struct {
 	Now, Passed, Period int64 // Passed is since the last review, and Period the least that it can be

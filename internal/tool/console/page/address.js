@@ -1,4 +1,4 @@
-// The page's address says all that is shown: a group, and one lane, worker, broker or store.
+// The page's address says all that is shown: a group, and one key, lane, worker, broker or store.
 
 import { html } from "./dom.js";
 

@@ -1,10 +1,10 @@
-// The panel about the one lane, worker, broker or store that the address names.
+// The panel about the one key, lane, worker, broker or store that the address names.
 
 import { addressOf, link, place } from "./address.js";
 import { brokerDetails, storeDetails } from "./brokers.js";
-import { $, chosen, facts, html, show } from "./dom.js";
+import { $, chosen, facts, html, note, show, table } from "./dom.js";
 import { age, count, plural } from "./format.js";
-import { inherited, isLate, lagLevel, overtaken, penaltyName, penaltyOf, waited, workerLink } from "./group.js";
+import { inherited, isLate, lagLevel, overtaken, penaltyName, penaltyOf, topicsOf, waited, workerLink } from "./group.js";
 import { heldList, moveList, rejectedList, topicList } from "./lists.js";
 
 const missing = (title, why) => ({ title, level: "warn", why });
@@ -37,6 +37,11 @@ function whyLane(group, lane, owner) {
   return `Offset ${offset} has waited ${age(lane.oldest)}. The owner reports no error, and is late in ${lateLanes(owner)}.`;
 }
 
+function laneVerdict(group, lane) {
+  const owner = group.workers.get(lane.owner);
+  return hindrance(group, lane, owner) ?? { level: isLate(lane) ? "bad" : lane.trouble || (lane.lag && !owner) ? "warn" : "good", why: whyLane(group, lane, owner) };
+}
+
 function laneDetails(group, number, picked) {
   const lane = /^\d+$/.test(number) && group.lanes[Number(number)];
   if (!lane) return missing(`Lane ${number}`, `Group ${group.name} has lanes 0 to ${group.lanes.length - 1}.`);
@@ -45,9 +50,7 @@ function laneDetails(group, number, picked) {
   return {
     title: `Lane ${lane.lane} of ${group.name}`,
     beside: [lane.lane - 1, lane.lane + 1].map((n) => html("span", { class: "beside" }, group.lanes[n] && link({ lane: n }, n < lane.lane ? `‹ ${n}` : `${n} ›`))),
-    level: isLate(lane) ? "bad" : lane.trouble || (lane.lag && !owner) ? "warn" : "good",
-    why: whyLane(group, lane, owner),
-    ...hindrance(group, lane, owner),
+    ...laneVerdict(group, lane),
     facts: facts({
       Owner: html("span", {}, workerLink(group, lane.owner), inherited(group, lane)),
       "Last error": lane.trouble && html("span", { class: "trouble" }, chosen(lane.trouble)),
@@ -59,6 +62,7 @@ function laneDetails(group, number, picked) {
       "Pause asked by": lane.pause_asked_by?.join(", "),
       Penalty: penalty(group, owner?.member),
       "Next event": lane.lag && html("code", {}, `tallylog consume ${lane.topic ?? group.topic} --lanes ${lane.lane} --offset ${lane.committed} -n 1`),
+      "Its trace": lane.lag && html("code", {}, `tallylog trace ${lane.topic ?? group.topic} --lane ${lane.lane} --offset ${lane.committed}`),
     }),
     lists: {
       ...(lane.topics && { Topics: topicList(lane) }),
@@ -95,8 +99,34 @@ function workerDetails(group, id, picked) {
   };
 }
 
-function detailsOf({ status: { value: status }, picked }, group) {
-  const { lane, worker, broker: member, store: address } = place();
+// A backslash goes outside the quotes too, since in fish it could end them.
+const quoted = (word) => (/^[\w.:/@+-]+$/.test(word) ? word : `'${word.replace(/['\\]/g, "'\\$&'")}'`);
+
+// The console reads no event, so it gives the key's lane, and the command that finds the event.
+function keyDetails(topics, group, key, lanes) {
+  // Anyone can write a link with a key in it, and such a character could end the quotes when the command is pasted.
+  if (/\p{C}/u.test(key)) return missing("Key", "It has a control character, so no command is shown for it.");
+  const own = group ? topicsOf(group) : [];
+  const lane = group?.lanes[lanes?.[own[0]]];
+  const verdict = lane && laneVerdict(group, lane);
+  const trace = (topic) => html("code", {}, `tallylog trace ${topic} --key ${quoted(key)}`);
+  const others = topics.filter(({ name }) => !own.includes(name));
+  return {
+    title: `Key ${key}`,
+    ...(verdict ? { ...verdict, why: `It belongs in lane ${lane.lane}. ${verdict.why}` } : { level: "idle", why: "Trace it to see who committed its event, and when." }),
+    facts: facts({
+      Lane: lane && link({ lane: lane.lane }, `${lane.lane} of ${group.name}`),
+      Owner: lane && workerLink(group, lane.owner),
+      Trace: own.length && html("span", {}, ...own.map((topic) => html("div", {}, trace(topic)))),
+      Note: note("An event is in another lane if its producer chose that one, or if it came before a split. For a chosen lane, add --lane."),
+    }),
+    lists: others.length > 0 && { "Other topics": [table({ Lane: "figure", Trace: "wide" }, others.map(({ name }) => [`${lanes?.[name] ?? ""}`, trace(name)]))] },
+  };
+}
+
+function detailsOf({ status: { value: status }, cluster, picked }, group) {
+  const { key, lane, worker, broker: member, store: address } = place();
+  if (key) return cluster.value && keyDetails(cluster.value.topics ?? [], group, key, picked?.key_lanes);
   if (lane) return group && laneDetails(group, lane, picked);
   if (worker) return group && workerDetails(group, worker, picked);
   if (!member || !status) return null;

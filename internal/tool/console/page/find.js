@@ -1,4 +1,4 @@
-// The search box, which finds a lane, worker, store, broker or group by number or name.
+// The search box, which finds a lane, worker, store, broker or group by number or name, and offers any text as a key.
 
 import { go, link } from "./address.js";
 import { storePlace, storeState } from "./brokers.js";
@@ -39,11 +39,13 @@ function search(query) {
 function showFound() {
   $("found").hidden = !$("find").value.trim();
   if ($("found").hidden) return;
-  const found = search($("find").value);
+  const key = $("find").value.trim();
+  const found = search(key);
   show($("found"),
     ...found.slice(0, mostFound).map(([kind, number, about, place]) => link(place, `${kind} ${number} `, html("span", { class: "quiet" }, chosen(about)))),
     found.length > mostFound && note(`${count(found.length - mostFound)} more. Add a word to narrow it down.`),
-    found.length === 0 && note("Nothing matches. Lanes and workers are those of the group shown."));
+    link({ key }, "Key ", html("span", { class: "quiet" }, chosen(key), " · trace its event")),
+    found.length === 0 && note("Nothing else matches. Lanes and workers are those of the group shown."));
 }
 
 export function offerSearch(view, group) {

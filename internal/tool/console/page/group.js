@@ -8,9 +8,9 @@ export const isLate = (lane) => lane.late;
 export const lagLevel = (lane) => (isLate(lane) ? 3 : lane.oldest >= 1 ? 2 : lane.lag ? 1 : 0);
 export const furthestFirst = (a, b) => b.oldest - a.oldest || b.lag - a.lag;
 
-// total sums up some owners' lanes as if they were one. It leaves out what they waited with earlier owners.
+// total sums up some owners' lanes as if they were one, as tallylog group describe does. But a wait with earlier owners does not make these late.
 export const total = (lanes) => ({
-  lag: lanes.reduce((sum, lane) => sum + lane.lag, 0), oldest: Math.max(0, ...lanes.map((lane) => lane.own)), late: lanes.some((lane) => lane.own_late),
+  lag: lanes.reduce((sum, lane) => sum + lane.lag, 0), oldest: Math.max(0, ...lanes.map((lane) => lane.oldest)), late: lanes.some((lane) => lane.own_late),
 });
 
 // groupOf returns null until the group has been described.

@@ -2,7 +2,7 @@
 
 import { link } from "./address.js";
 import { $, chosen, html, show } from "./dom.js";
-import { age, clock, count, plural } from "./format.js";
+import { age, clock, count, moment, plural } from "./format.js";
 import { overtaken } from "./group.js";
 
 export function showVerdict(level, text) {
@@ -17,7 +17,9 @@ function haltOf(g) {
   return g.paused === g.lanes ? `Group ${g.group} is paused` : `${plural(g.paused, "lane")} paused in ${g.group}`;
 }
 
-function verdictOf({ status: { value: status, problem: unheard }, cluster, group, late, halted }) {
+const courseOf = (g) => (g.level_in ? "catching up" : "behind, and not gaining");
+
+function verdictOf({ status: { value: status, problem: unheard }, cluster, group, late, halted, behind }) {
   if (unheard) return ["bad", "The brokers' state is not known"];
   if (!status) return ["", "Asking the brokers…"];
   const voting = status.brokers.filter((b) => b.state === "voting").length;
@@ -31,6 +33,7 @@ function verdictOf({ status: { value: status, problem: unheard }, cluster, group
     return ["warn", `${plural(lanes, "lane")} late in ${late.length > 1 ? plural(late.length, "group") : late[0].group}; the cluster can ${spare}`];
   }
   if (halted.length) return ["warn", `${halted.length > 1 ? `Lanes of ${plural(halted.length, "group")} stand still` : haltOf(halted[0])}; the cluster can ${spare}`];
+  if (behind.length) return ["warn", `${behind.length > 1 ? `${plural(behind.length, "group")} are behind` : `Group ${behind[0].group} is ${courseOf(behind[0])}`}; the cluster can ${spare}`];
   if (group?.assignment.problem) return ["warn", `The group cannot be read; the cluster can ${spare}`];
   return status.problems.length ? ["warn", `Can ${spare}`] : ["good", `Healthy: can ${spare}`];
 }
@@ -64,19 +67,35 @@ function haltedProblems(g, late) {
   return [unattended && see("warn", `It has no workers, and ${plural(g.lag, "event")} to handle`), g.paused > 0 && see("warn", pauseOf(g))];
 }
 
+function behindProblem(g, now) {
+  const rates = `${count(g.lag)} uncommitted, ${count(g.arriving)}/s arriving, ${count(g.committing)}/s committed`;
+  const level = g.level_in ? `, and will be level in about ${age(g.level_in)}, at ${(g.level_in < 12 * 3600 ? clock : moment)(Date.parse(now) + 1000 * g.level_in)} UTC` : "";
+  return problem("warn", g.group, `It is ${courseOf(g)}${level}: ${rates}`, link({ group: g.group }, "See the group"));
+}
+
+const mostSubjects = 5;
+
+// Until the proposal itself has been read, the row has only what the brokers' status says.
+function proposalProblem({ id, awaits }, p) {
+  const more = p?.subjects.length > mostSubjects ? ` and ${count(p.subjects.length - mostSubjects)} more` : "";
+  const about = p ? `${p.proposer} proposes to change ${p.subjects.slice(0, mostSubjects).join(", ") || "nothing"}${more}, with ${p.approvals} of ${p.needed} approvals. ` : "";
+  return problem("warn", "proposal", `${about}It awaits ${awaits.join(", ")}: run tallylog proposal show ${id}`);
+}
+
 function unanswered(subject, answer) {
   return answer?.problem && problem("warn", subject, `${answer.at ? `Last known at ${clock(answer.at)}` : "Not known"}: ${answer.problem}`);
 }
 
 export function showHealth(view) {
-  const { status, cluster, group, lies, late, halted } = view;
+  const { status, cluster, group, lies, late, halted, behind, proposals, now } = view;
   showVerdict(...verdictOf(view));
   show($("problems"),
     ...(status.value?.problems ?? []).filter((p) => p.kind !== "late").sort((a, b) => urgency(b) - urgency(a)).map((p) => brokerProblem(p, lies)),
     status.value?.change && problem("warn", "voters", status.value.change),
     ...late.map(lateProblem),
+    ...behind.map((g) => behindProblem(g, now)),
     ...halted.flatMap((g) => haltedProblems(g, late)),
-    ...(status.value?.proposals ?? []).map((p) => problem("warn", "proposal", `It awaits ${p.awaits.join(", ")}: run tallylog proposal show ${p.id}`)),
+    ...(status.value?.proposals ?? []).map((p) => proposalProblem(p, proposals?.[p.id])),
     unanswered("brokers", status),
     unanswered("lanes", group?.assignment) || unanswered("cluster", cluster),
     cluster.value && !group && problem("warn", "lanes", "There is no such group, so there are no rates or lanes to show."));

@@ -73,14 +73,19 @@ func (c Conditions) Least() time.Duration {
 	return min(max(tempo.Length(tempo.Load{Workers: float64(c.Fed), Stores: c.Stores}), c.hasten(MinGap)), maxFeedingGap)
 }
 
-// Needed is the length that the beat should have, given what the streams bring.
-func (c Conditions) Needed(streams tempo.Load) time.Duration {
+// Needed returns the length that the beat should have, given what the streams bring, and whether blocks should go free of it.
+//
+// One block can order a whole beat only if its bundles are synced at about the same time. They are not across sites, nor under a
+// load that shortens the beat, since its bytes then take most of it to arrive. Those that miss the block would wait twice.
+func (c Conditions) Needed(streams tempo.Load) (length time.Duration, free bool) {
 	streams.Workers, streams.Stores = float64(c.Fed), c.Stores
-	length := tempo.Length(streams)
-	if c.Distance > FarApart { // blocks keep to no beat there, so it saves less
+	length = tempo.Length(streams)
+	streams.Weight = 0
+	spread := length < tempo.Length(streams) && 2*max(c.Least(), c.Shortage()) <= length
+	if free = spread || c.Distance > FarApart; free { // the beat then saves less
 		length = length * 3 / 5
 	}
-	return max(length, c.hasten(MinGap), c.Shortage())
+	return max(length, c.hasten(MinGap), c.Shortage()), free
 }
 
 // Shortage is the time to leave between blocks for want of processors, or zero.

@@ -3,6 +3,8 @@ package pace
 import (
 	"testing"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/protocol/tempo"
 )
 
 func TestSchedule(t *testing.T) {
@@ -29,6 +31,27 @@ func TestSchedule(t *testing.T) {
 	} {
 		if got := c.schedule(); got != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestBlocksGoFreeOnlyWhereABeatsBundlesComeFarApartAndBlocksCanBeAfforded(t *testing.T) {
+	load := func(events int) tempo.Load {
+		return tempo.Load{Producers: 210, Relays: 28, Weight: tempo.Weight(events, events<<10)}
+	}
+	for name, c := range map[string]struct {
+		Conditions
+		events int
+		free   bool
+	}{
+		"the full load":          {Conditions{Stores: 6, Fed: 300}, 400_000, true},
+		"a tenth of it":          {Conditions{Stores: 6, Fed: 300}, 40_000, false},
+		"with no stores":         {Conditions{Fed: 300}, 400_000, false},
+		"short of processors":    {Conditions{Stores: 6, Fed: 300, Lateness: 300 * time.Microsecond}, 400_000, false},
+		"a tenth, between sites": {Conditions{Stores: 6, Fed: 300, Distance: 40 * ms}, 40_000, true},
+	} {
+		if _, free := c.Needed(load(c.events)); free != c.free {
+			t.Errorf("%s: free is %v", name, free)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package timing
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -50,6 +51,11 @@ func (r *Record) Falter(now time.Duration) { r.since = now }
 // SteadyFor reports whether it has gone so long without that, doubled for each term that it has lost.
 func (r *Record) SteadyFor(now, least time.Duration) bool { return now-r.since >= least<<r.termsLost }
 
+// Rested reports whether it has lost no term, or none lately. A crowded leader's own endurance is longer.
+func (r *Record) Rested(now time.Duration) bool {
+	return r.termsLost == 0 || r.SteadyFor(now, Tenure/4)
+}
+
 // NewTerm takes the record of the last term's leader.
 func (s *Succession) NewTerm(now time.Duration, last *Record) {
 	s.since = now
@@ -61,6 +67,9 @@ func (s *Succession) Age(now time.Duration) time.Duration { return now - s.since
 
 // MakeWay takes the term of an heir that was named, and the one at which the resigning leader has its turn again.
 func (s *Succession) MakeWay(term, nextTurn uint64) { s.heirs, s.strictUntil = term, nextTurn }
+
+// PassOn takes the term of a crowded leader's heir, which comes under the usual limits.
+func (s *Succession) PassOn(term uint64) { s.heirs = term }
 
 // Inherited reports whether a term is the last heir's.
 func (s *Succession) Inherited(term uint64) bool { return term == s.heirs }
@@ -96,20 +105,42 @@ func Heir(cluster *identity.Cluster, term uint64, rows [][]int64, lateness func(
 	return best, preferred >= cluster.Witnesses()
 }
 
-// Crowding takes, at each beat, the lateness of this broker's timers and those of the brokers that vote in time. It reports whether
-// a leader should resign now. Across sites the next may be far, so there it waits until it may name an heir.
-func (s *Succession) Crowding(d Delays, own time.Duration, others []time.Duration, worked, leads bool) (resign bool) {
-	quieter := quorum.Count(others, func(lateness time.Duration) bool { return lateness < own/quieterBy })
-	if own < crowdedLateness || quieter < d.Cluster.Witnesses() || !worked {
+// Lags has the lateness of the timers of all voters but one, in the order of their turns after it.
+type Lags []time.Duration
+
+// Unfit is the lag of a broker that does not vote in time.
+const Unfit = time.Duration(math.MaxInt64)
+
+func (l Lags) under(limit time.Duration) int {
+	return quorum.Count(l, func(lag time.Duration) bool { return lag < limit })
+}
+
+func (l Lags) crowded(cluster *identity.Cluster, lag time.Duration) bool {
+	return lag >= crowdedLateness && l.under(lag/quieterBy) >= cluster.Witnesses()
+}
+
+// MayPass reports whether a leader may pass over so many brokers. Each must be late by its own word, or unfit,
+// and f+1 must be quieter. So liars that claim to be quiet cannot have the quietest honest broker passed over.
+func (l Lags) MayPass(cluster *identity.Cluster, count int) bool {
+	return !slices.ContainsFunc(l[:count], func(lag time.Duration) bool {
+		return lag < crowdedLateness/quieterBy || l.under(lag) < cluster.Witnesses()
+	})
+}
+
+// Crowding takes, at each beat, the lateness of this broker's timers. It reports whether a leader should resign now,
+// and how many brokers come before the first that is clearly quieter and not crowded itself. Across sites that
+// one may be far, so there the leader waits until it may choose by distance.
+func (s *Succession) Crowding(d Delays, own time.Duration, others Lags, worked, leads bool) (passed int, resign bool) {
+	if !others.crowded(d.Cluster, own) || !worked {
 		s.crowded = max(s.crowded-1, 0)
-		return false
+		return 0, false
 	}
 	s.crowded = min(s.crowded+1, crowdedBeats)
 	if s.crowded < crowdedBeats || !leads || d.Far() || d.Now-s.resigned < s.endurance {
-		return false
+		return 0, false
 	}
 	s.Resigned(d.Now)
-	return true
+	return slices.IndexFunc(others, func(lag time.Duration) bool { return lag < own/quieterBy && !others.crowded(d.Cluster, lag) }), true
 }
 
 // Resigned lengthens the time for which a crowded leader stays.

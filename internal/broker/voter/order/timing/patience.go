@@ -16,6 +16,8 @@ const (
 	maxPatience  = time.Minute
 	// pardonEvery bounds how often one liar can take patience away, by leaving and coming back.
 	pardonEvery = time.Minute
+	// Patience is waived for one broker once a patienceDecay, and spareWaivers more can be had early.
+	spareWaivers = 2
 )
 
 // patience makes limits grow until one term is long enough. Pings cannot promise that, since
@@ -25,19 +27,40 @@ type patience struct {
 	failures int           // terms that ended lately, though their leaders were in reach
 	changed  time.Duration // when that last rose or fell
 	needed   time.Duration // when a block last took longer than pings explain
+	waived   bool          // in this term, whose end then shows no limit to be too tight
 	absences [identity.MaxSeats]absence
 }
 
 // absence is the failures that may have been for want of one broker.
 type absence struct {
-	failures   int
-	pardonFrom time.Duration
+	failures    int
+	pardonFrom  time.Duration
+	waiversPaid time.Duration // when time will have made up for this broker's waivers
+	waivedAt    uint64        // the height of the last
 }
 
-func (p *patience) fail(now time.Duration) { p.failures, p.changed = p.failures+1, now }
+// fail counts a term that has ended, and takes the brokers that were not voting.
+func (p *patience) fail(now time.Duration, away []wire.Seat) {
+	if p.waived {
+		p.waived = false
+		return
+	}
+	p.failures, p.changed = p.failures+1, now
+	for _, id := range away {
+		p.absences[id].failures++
+	}
+}
 
-// miss says that a broker was not voting at the last failure.
-func (p *patience) miss(id wire.Seat) { p.absences[id].failures++ }
+// waive reports whether a broker's word that it sits the term out may end it. A liar can
+// say that too, so each does so at most once a height, and no more often than patience decays.
+func (p *patience) waive(now time.Duration, id wire.Seat, height uint64) bool {
+	a := &p.absences[id]
+	if a.waiversPaid-now > spareWaivers*patienceDecay || height == a.waivedAt {
+		return false
+	}
+	a.waiversPaid, a.waivedAt, p.waived = max(a.waiversPaid, now)+patienceDecay, height, true
+	return true
+}
 
 // pardon forgets the failures that a broker missed, now that it votes again. While it was away liars could fail
 // any term, however long, so those say nothing of the limits that are needed with it.

@@ -59,6 +59,7 @@ const (
 	outOfReach Complaint = "it is out of reach"
 	unordered  Complaint = "it left something unordered"
 	tooSlow    Complaint = "it is slower than the links and disks explain"
+	satOut     Complaint = "its term is stalled, and a broker that has restarted cannot vote in it"
 )
 
 // Position is where a broker stands, as it judges the leader.
@@ -164,12 +165,7 @@ func (w *Watch) Moved(d Delays, at Position, state *control.State, voting []wire
 }
 
 // Failed earns patience for a term that has ended, and remembers which brokers were not voting.
-func (w *Watch) Failed(now time.Duration, away []wire.Seat) {
-	w.patience.fail(now)
-	for _, id := range away {
-		w.patience.miss(id)
-	}
-}
+func (w *Watch) Failed(now time.Duration, away []wire.Seat) { w.patience.fail(now, away) }
 
 // Reseat forgets the broker that had a seat.
 func (w *Watch) Reseat(id wire.Seat) { w.patience.absences[id] = absence{} }
@@ -205,6 +201,14 @@ func (w *Watch) JudgeSample(d Delays, at Position) (share bool, c Complaint) {
 		c = unordered
 	}
 	return share, c
+}
+
+// JudgeSitOut takes a broker that may be sitting the term out. Patience is for votes that are slow, and that one's will never come.
+func (w *Watch) JudgeSitOut(d Delays, at Position, id wire.Seat) Complaint {
+	if w.due == nil || at.Behind || d.Now-w.since < w.MeasuredTimeout(d) || !w.patience.waive(d.Now, id, at.Height) {
+		return ""
+	}
+	return satOut
 }
 
 // JudgeWindow weighs the mean wait, once a window has ended. A strict term allows three of the usual eight round trips.

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package loop
+
+func newSoonBell(d *schedule) bell { return newGoBell(d) }
