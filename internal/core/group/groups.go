@@ -59,6 +59,8 @@ func (env Env) sixthRules() bool { return env.Cluster.Rules() >= identity.SixthR
 
 func (env Env) seventhRules() bool { return env.Cluster.Rules() >= identity.SeventhRules }
 
+func (env Env) eighthRules() bool { return env.Cluster.Rules() >= identity.EighthRules }
+
 // Lanes gives each lane's oldest kept offset and its end.
 type Lanes interface {
 	Start(lane.ID) uint64

@@ -28,10 +28,12 @@ const (
 	FifthRules Rules = 5
 	// SixthRules mend faults of the fifth that lie in execution.
 	SixthRules Rules = 6
-	// SeventhRules are not released yet.
+	// SeventhRules add groups of several topics and sources' debts, among other things.
 	SeventhRules Rules = 7
+	// EighthRules mend faults of the seventh that lie in execution. They are not released yet.
+	EighthRules Rules = 8
 	// NewestRules are the highest that this build has. A new cluster starts with them.
-	NewestRules = SeventhRules
+	NewestRules = EighthRules
 )
 
 // thirdRulesFields are those that requests gained with the third rules.
@@ -86,10 +88,13 @@ var seventhRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.Silence.debts":                true,
 }
 
+// eighthRulesFields are those that requests gained with the eighth rules.
+var eighthRulesFields = map[protoreflect.FullName]bool{}
+
 // firstKnownTo gives the rules with which requests gained each of those fields.
 var firstKnownTo = func() map[protoreflect.FullName]Rules {
 	all := map[protoreflect.FullName]Rules{}
-	for i, fields := range []map[protoreflect.FullName]bool{thirdRulesFields, fourthRulesFields, fifthRulesFields, sixthRulesFields, seventhRulesFields} {
+	for i, fields := range []map[protoreflect.FullName]bool{thirdRulesFields, fourthRulesFields, fifthRulesFields, sixthRulesFields, seventhRulesFields, eighthRulesFields} {
 		for name := range fields {
 			all[name] = ThirdRules + Rules(i)
 		}

@@ -137,7 +137,7 @@ func replay(t *testing.T, path, advice string) {
 
 // Each of these chains was recorded by the release whose newest rules it has. Never record one again.
 func TestReleasedRulesExecuteAsTheyWereReleased(t *testing.T) {
-	for _, name := range []string{"rules-1", "rules-2", "rules-2-upgrade", "rules-3", "rules-3-upgrade", "rules-4", "rules-4-upgrade", "rules-5", "rules-5-upgrade", "rules-6", "rules-6-upgrade"} {
+	for _, name := range []string{"rules-1", "rules-2", "rules-2-upgrade", "rules-3", "rules-3-upgrade", "rules-4", "rules-4-upgrade", "rules-5", "rules-5-upgrade", "rules-6", "rules-6-upgrade", "rules-7", "rules-7-upgrade"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			replay(t, "testdata/"+name+".gob.gz", "Folders written under these rules would no longer open. Make the change only under later rules.")
