@@ -129,8 +129,8 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 			return nil, errors.New("a Change must come from one of this package's functions")
 		}
 		if change.reopens {
-			if !identity.AwaitsReopening(current) {
-				return nil, errors.New("the cluster is open")
+			if !identity.RetentionPaused(current) {
+				return nil, errors.New("the cluster is open, and retention is not paused")
 			}
 			next.Settings.ReopenedIn = current.Era().Serial
 		}

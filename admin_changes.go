@@ -166,6 +166,9 @@ func Reopen() Change {
 	return Change{apply: func(*wire.Cluster) error { return nil }, reopens: true}
 }
 
+// ResumeRetention is the same vote as [Reopen]. Under version 7 of the rules, only retention waits for it.
+func ResumeRetention() Change { return Reopen() }
+
 // Ban shuts out a member's clients and relays, or lets them back. Its broker goes on.
 func Ban(member string, banned bool) Change {
 	return changeMember(member, func(m *wire.Member) { m.Banned = banned })

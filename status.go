@@ -76,7 +76,7 @@ const (
 	ProblemRecovery      ProblemKind = health.ProblemRecovery      // the cluster needs a recovery, or has not finished one
 	ProblemClosed        ProblemKind = health.ProblemClosed        // a recovery may have lost votes, and members have yet to reopen the cluster
 	ProblemLeader        ProblemKind = health.ProblemLeader        // no f+1 brokers name the same leader
-	ProblemRetention     ProblemKind = health.ProblemRetention     // a group's uncommitted events keep expired history on the disks
+	ProblemRetention     ProblemKind = health.ProblemRetention     // a group's uncommitted events, or a recovery, keep expired history on the disks
 	ProblemArchive       ProblemKind = health.ProblemArchive       // an archive does that, or is over five minutes behind
 	ProblemHeld          ProblemKind = health.ProblemHeld          // a topic's sends, or some members', wait for room on the disks
 	ProblemLost          ProblemKind = health.ProblemLost          // a quorum lack the same events; only an admin is shown this

@@ -124,7 +124,7 @@ func (k *keeper) votedAge(ctx context.Context, age int64) int64 {
 // It stops at the first that a group has yet to replay.
 func (k *keeper) expire(ctx context.Context, age int64, now *wire.TopicRetention) error {
 	t, h := k.draft, k.draft.head
-	if age == 0 || h.First == h.End || h.Attested == nil || t.mayBeReplayedUnseen() || identity.AwaitsReopening(t.Cluster) {
+	if age == 0 || h.First == h.End || h.Attested == nil || t.mayBeReplayedUnseen() || identity.RetentionPaused(t.Cluster) {
 		return nil
 	}
 	steady := t.dates

@@ -34,7 +34,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: stores,
 		Lacking: b.repair.Lacking(), WholeIn: int64(refill), ScrubbedIn: int64(scrub), Unreached: b.stores.Unreached(),
 	}
-	status.AwaitsReopening = identity.AwaitsReopening(b.cfg.Trust.Cluster())
+	status.RetentionPaused, status.AwaitsReopening = identity.RetentionPaused(b.cfg.Trust.Cluster()), identity.AwaitsReopening(b.cfg.Trust.Cluster())
 	status.FormerCa = b.cfg.Credential.Current().Peer.Issuer != b.cfg.Trust.Cluster().Issuer(b.cfg.Notary.Member)
 	if doubts := b.lastRecoveries(); status.Rules >= uint32(identity.FourthRules) && len(doubts.Listed()) < len(doubts) {
 		status.Unlisted = doubts[0].GetTerm()

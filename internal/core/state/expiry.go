@@ -154,7 +154,7 @@ func (t *topicHistory) expiry(env group.Env, id wire.TopicID, size uint64) wire.
 // free reports whether no group or archive holds the events before the oldest mark, which is past a limit.
 // After a recovery, one whose vote was lost may.
 func (t *topicHistory) free(env group.Env, groups *group.Groups, id wire.TopicID, limit wire.RetentionLimit) bool {
-	if identity.AwaitsReopening(env.Cluster) {
+	if identity.RetentionPaused(env.Cluster) {
 		return false
 	}
 	if env.Cluster.Rules() < identity.SixthRules && len(t.archives) > 0 && reach(t.above[0]) <= t.archives.reachedBy(env.Cluster.Witnesses(), claimed) {
@@ -247,7 +247,7 @@ func (r *retention) describe(env group.Env, groups *group.Groups, id wire.TopicI
 	}
 	if env.Cluster.Rules() >= identity.SeventhRules {
 		d.BesideBytes, d.Hold, d.HeldWriters = t.beside(), t.hold, t.dues.heldWriters(env.Cluster)
-		d.Paused = identity.AwaitsReopening(env.Cluster)
+		d.Paused = identity.RetentionPaused(env.Cluster)
 	}
 	return d
 }

@@ -189,7 +189,7 @@ func allCommittedPast(env group.Env, groups *group.Groups, mark *wire.RetentionM
 			return false
 		}
 	}
-	return !identity.AwaitsReopening(env.Cluster) // a group's vote may be lost
+	return !identity.RetentionPaused(env.Cluster) // a group's vote may be lost
 }
 
 func withoutEnds(mark *wire.RetentionMark) *wire.RetentionMark {

@@ -21,7 +21,7 @@ const (
 	leadClass, lastLeadClass = 16, 6
 )
 
-// leads says when each topic was given events with timestamps further ahead than that, from the seventh rules on.
+// leads says when each topic was given events with timestamps further ahead than that, from the eighth rules on.
 // Producers stamp events as they like, so without it a search by timestamp would have to read all before its answer.
 type leads struct {
 	// known is the block time after which the notes are complete, or 0 while there is none.
@@ -41,7 +41,7 @@ func (l lead) class() (class int) {
 
 // begin readies the notes for a block. Where block time has stepped back, one time can stand for two blocks, so nothing is known until it has made that up.
 func (l *leads) begin(env group.Env, steps control.Steps) {
-	if env.Cluster.Rules() < identity.SeventhRules {
+	if env.Cluster.Rules() < identity.EighthRules {
 		return
 	}
 	var fell int64
@@ -96,9 +96,9 @@ func withLead(all []lead, added lead) []lead {
 	return slices.Delete(all, second, second+1)
 }
 
-// describe begins with the time of which nothing is known. Before the seventh rules it returns nothing.
+// describe begins with the time of which nothing is known. Before the eighth rules it returns nothing.
 func (l *leads) describe(c *identity.Cluster, topic wire.TopicID) []*wire.Lead {
-	if c.Rules() < identity.SeventhRules {
+	if c.Rules() < identity.EighthRules {
 		return nil
 	}
 	unknown := &wire.Lead{Through: l.known, Ahead: math.MaxInt64}

@@ -47,7 +47,7 @@ func (b *Builder) Add(event *lane.Fields) {
 	b.encrypted = b.encrypted || private.Marked(event.Key)
 }
 
-// Date has the batch say its newest timestamp, if it has room. That needs the seventh rules.
+// Date has the batch say its newest timestamp, if it has room. That needs the eighth rules.
 func (b *Builder) Date() { b.dated = true }
 
 // Events yields those that were added, even once the batch is sealed.

@@ -42,5 +42,5 @@ func (b *Builder) Readership(c *identity.Cluster) uint32 {
 // One that cannot must not be ordered.
 func (b *Batch) KnownUnder(c *identity.Cluster) bool {
 	return (b.Readership == 0 || c.Rules() >= identity.FourthRules) && (b.Trailer == nil || c.Rules() >= identity.FifthRules) &&
-		(!b.Dated() || c.Rules() >= identity.SeventhRules)
+		(!b.Dated() || c.Rules() >= identity.EighthRules)
 }

@@ -31,7 +31,7 @@ type Trailer struct {
 	Commit []byte
 	// Dictionary is the highest that any packed event may name, since execution sees no event. With 0, none is packed.
 	Dictionary lane.DictionaryNumber
-	// Dated says that no event has a timestamp after Newest, from the seventh rules on.
+	// Dated says that no event has a timestamp after Newest, from the eighth rules on.
 	Dated  bool
 	Newest int64
 }

@@ -5,11 +5,15 @@ import "github.com/tallyway/tallylog/internal/format/wire"
 // ClosedBecause is why a cluster awaits reopening, and the way forward.
 const ClosedBecause = "a recovery may have lost votes: members must repeat them, and then approve tallylog cluster reopen"
 
-// AwaitsReopening reports whether a recovery may have lost votes, and members have yet to say that they have repeated them.
-// The configuration may then allow what they had forbidden. So no event is appended, handled or removed, and few may read.
-func AwaitsReopening(c *Cluster) bool {
-	return c.era.Terms.GetCloses() && c.Config.GetSettings().GetReopenedIn() != c.era.Serial
+// RetentionPaused reports whether a recovery may have lost votes, and members have yet to say that they have repeated them.
+// Until then, neither brokers nor archivers remove any event.
+func RetentionPaused(c *Cluster) bool {
+	return c.era.Terms.GetPausesRetention() && c.Config.GetSettings().GetReopenedIn() != c.era.Serial
 }
+
+// AwaitsReopening is RetentionPaused after a recovery under the eighth rules. The configuration may allow what members
+// had forbidden, so no event is appended or handled either, and few may read.
+func AwaitsReopening(c *Cluster) bool { return c.era.Terms.GetCloses() && RetentionPaused(c) }
 
 // Closure is the refusal of work that must wait for the reopening, or nil if the cluster is open.
 func Closure(c *Cluster) *wire.Refusal {

@@ -167,23 +167,24 @@ func (x *EraCertificate) GetAccepts() []*Signed {
 
 // Opening is all that anyone needs to know of an era. It travels in cluster files and proofs, so it must stay small.
 type Opening struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       []byte                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // the fingerprint
-	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	Plan          []byte                 `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`           // the hash that names the agreement which decided it; empty for an upgrade's
-	Proven        uint64                 `protobuf:"varint,4,opt,name=proven,proto3" json:"proven,omitempty"`      // the parent's blocks up to here are surely kept
-	Last          uint64                 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`          // and those above here are surely lost
-	Members       []*Member              `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`     // only their keys and addresses count, as they are once it is in force
-	Carried       [][]byte               `protobuf:"bytes,7,rep,name=carried,proto3" json:"carried,omitempty"`     // the hashes of the blocks above proven, up to last
-	Ancestors     []*EraRecord           `protobuf:"bytes,8,rep,name=ancestors,proto3" json:"ancestors,omitempty"` // oldest first, without the first era. The last is its parent
-	Term          uint64                 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`         // of the last recovery that an earlier release made, if its parent is a first era that had any
-	Time          int64                  `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`          // the plan's date, which counts only if no block came before
-	Roster        []byte                 `protobuf:"bytes,11,opt,name=roster,proto3" json:"roster,omitempty"`      // as it is once the era is in force; empty for the founders'
-	Rules         uint32                 `protobuf:"varint,12,opt,name=rules,proto3" json:"rules,omitempty"`       // likewise, from the sixth. The members' reading keys, bans and allowances then count too
-	Streams       []*StreamInfo          `protobuf:"bytes,13,rep,name=streams,proto3" json:"streams,omitempty"`    // from the sixth rules: the id and next number of each that was open at proven
-	Closes        bool                   `protobuf:"varint,14,opt,name=closes,proto3" json:"closes,omitempty"`     // from the seventh rules: votes may be lost, so clients and retention wait until members reopen the cluster
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Cluster         []byte                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // the fingerprint
+	Serial          uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Plan            []byte                 `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`                                                // the hash that names the agreement which decided it; empty for an upgrade's
+	Proven          uint64                 `protobuf:"varint,4,opt,name=proven,proto3" json:"proven,omitempty"`                                           // the parent's blocks up to here are surely kept
+	Last            uint64                 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`                                               // and those above here are surely lost
+	Members         []*Member              `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`                                          // only their keys and addresses count, as they are once it is in force
+	Carried         [][]byte               `protobuf:"bytes,7,rep,name=carried,proto3" json:"carried,omitempty"`                                          // the hashes of the blocks above proven, up to last
+	Ancestors       []*EraRecord           `protobuf:"bytes,8,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                      // oldest first, without the first era. The last is its parent
+	Term            uint64                 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`                                              // of the last recovery that an earlier release made, if its parent is a first era that had any
+	Time            int64                  `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`                                               // the plan's date, which counts only if no block came before
+	Roster          []byte                 `protobuf:"bytes,11,opt,name=roster,proto3" json:"roster,omitempty"`                                           // as it is once the era is in force; empty for the founders'
+	Rules           uint32                 `protobuf:"varint,12,opt,name=rules,proto3" json:"rules,omitempty"`                                            // likewise, from the sixth. The members' reading keys, bans and allowances then count too
+	Streams         []*StreamInfo          `protobuf:"bytes,13,rep,name=streams,proto3" json:"streams,omitempty"`                                         // from the sixth rules: the id and next number of each that was open at proven
+	PausesRetention bool                   `protobuf:"varint,14,opt,name=pauses_retention,json=pausesRetention,proto3" json:"pauses_retention,omitempty"` // from the seventh rules: votes may be lost, so no event is removed until members reopen the cluster
+	Closes          bool                   `protobuf:"varint,15,opt,name=closes,proto3" json:"closes,omitempty"`                                          // from the eighth: clients wait for that too
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Opening) Reset() {
@@ -305,6 +306,13 @@ func (x *Opening) GetStreams() []*StreamInfo {
 		return x.Streams
 	}
 	return nil
+}
+
+func (x *Opening) GetPausesRetention() bool {
+	if x != nil {
+		return x.PausesRetention
+	}
+	return false
 }
 
 func (x *Opening) GetCloses() bool {
@@ -509,7 +517,7 @@ const file_chain_proto_rawDesc = "" +
 	"\x04kind\"V\n" +
 	"\x0eEraCertificate\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x12*\n" +
-	"\aaccepts\x18\x02 \x03(\v2\x10.tallylog.SignedR\aaccepts\"\x92\x03\n" +
+	"\aaccepts\x18\x02 \x03(\v2\x10.tallylog.SignedR\aaccepts\"\xbd\x03\n" +
 	"\aOpening\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -524,8 +532,9 @@ const file_chain_proto_rawDesc = "" +
 	"\x04time\x18\t \x01(\x03R\x04time\x12\x16\n" +
 	"\x06roster\x18\v \x01(\fR\x06roster\x12\x14\n" +
 	"\x05rules\x18\f \x01(\rR\x05rules\x12.\n" +
-	"\astreams\x18\r \x03(\v2\x14.tallylog.StreamInfoR\astreams\x12\x16\n" +
-	"\x06closes\x18\x0e \x01(\bR\x06closes\"\x8d\x01\n" +
+	"\astreams\x18\r \x03(\v2\x14.tallylog.StreamInfoR\astreams\x12)\n" +
+	"\x10pauses_retention\x18\x0e \x01(\bR\x0fpausesRetention\x12\x16\n" +
+	"\x06closes\x18\x0f \x01(\bR\x06closes\"\x8d\x01\n" +
 	"\tEraRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +

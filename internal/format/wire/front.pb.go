@@ -504,7 +504,8 @@ type BrokerStatus struct {
 	Unreached       []uint32     `protobuf:"varint,160,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
 	Problems        []*Problem   `protobuf:"bytes,170,rep,name=problems,proto3" json:"problems,omitempty"` // none from a broker of an earlier release
 	HeldSends       []*HeldSends `protobuf:"bytes,180,rep,name=held_sends,json=heldSends,proto3" json:"held_sends,omitempty"`
-	AwaitsReopening bool         `protobuf:"varint,185,opt,name=awaits_reopening,json=awaitsReopening,proto3" json:"awaits_reopening,omitempty"` // since a recovery
+	RetentionPaused bool         `protobuf:"varint,185,opt,name=retention_paused,json=retentionPaused,proto3" json:"retention_paused,omitempty"` // since a recovery
+	AwaitsReopening bool         `protobuf:"varint,186,opt,name=awaits_reopening,json=awaitsReopening,proto3" json:"awaits_reopening,omitempty"` // so that clients wait too
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -876,6 +877,13 @@ func (x *BrokerStatus) GetHeldSends() []*HeldSends {
 		return x.HeldSends
 	}
 	return nil
+}
+
+func (x *BrokerStatus) GetRetentionPaused() bool {
+	if x != nil {
+		return x.RetentionPaused
+	}
+	return false
 }
 
 func (x *BrokerStatus) GetAwaitsReopening() bool {
@@ -1294,7 +1302,7 @@ const file_front_proto_rawDesc = "" +
 	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\x12!\n" +
 	"\fown_revision\x18( \x01(\x04R\vownRevision\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\xb9\r\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\xe5\r\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -1352,7 +1360,8 @@ const file_front_proto_rawDesc = "" +
 	"\bproblems\x18\xaa\x01 \x03(\v2\x11.tallylog.ProblemR\bproblems\x123\n" +
 	"\n" +
 	"held_sends\x18\xb4\x01 \x03(\v2\x13.tallylog.HeldSendsR\theldSends\x12*\n" +
-	"\x10awaits_reopening\x18\xb9\x01 \x01(\bR\x0fawaitsReopening\x12\x1d\n" +
+	"\x10retention_paused\x18\xb9\x01 \x01(\bR\x0fretentionPaused\x12*\n" +
+	"\x10awaits_reopening\x18\xba\x01 \x01(\bR\x0fawaitsReopening\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +

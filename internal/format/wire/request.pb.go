@@ -2572,7 +2572,7 @@ type TopicInfo struct {
 	Retention     *TopicRetention        `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
 	RemovedSince  bool                   `protobuf:"varint,4,opt,name=removed_since,json=removedSince,proto3" json:"removed_since,omitempty"` // retention has removed history from the time asked about, or later
 	Splits        []*Split               `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`                                  // oldest first
-	Leads         []*Lead                `protobuf:"bytes,20,rep,name=leads,proto3" json:"leads,omitempty"`                                   // if a time was asked about, from the seventh rules
+	Leads         []*Lead                `protobuf:"bytes,20,rep,name=leads,proto3" json:"leads,omitempty"`                                   // if a time was asked about, from the eighth rules
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

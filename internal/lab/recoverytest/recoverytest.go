@@ -60,7 +60,7 @@ func (b *Backup) Reopen() {
 	b.must(err)
 }
 
-// RecoverClosed returns once the cluster has gone on from the backup. Under earlier rules than the seventh, it is open all the same.
+// RecoverClosed returns once the cluster has gone on from the backup. Under earlier rules than the eighth, it is open all the same.
 func (b *Backup) RecoverClosed() (closed bool) {
 	b.whileStopped(func(broker *config.Broker, copied string) {
 		b.must(os.RemoveAll(broker.Data))
@@ -83,7 +83,7 @@ func (b *Backup) RecoverClosed() (closed bool) {
 	b.must(operator.SignRecovery(b.profile, plan))
 	era, _, err := operator.ApplyRecovery(b.Context(), admin, plan)
 	b.must(err)
-	return era.Terms.GetCloses()
+	return era.Terms.GetPausesRetention()
 }
 
 // CreateTopic makes one that is open to all.

@@ -121,10 +121,10 @@ func (s *rescuer) watch() {
 // reopen proposes that, for as long as a recovery has the cluster closed.
 func (s *rescuer) reopen() {
 	r := s.run
-	if !slices.ContainsFunc(s.statuses(), (*wire.BrokerStatus).GetAwaitsReopening) {
+	if !slices.ContainsFunc(s.statuses(), (*wire.BrokerStatus).GetRetentionPaused) {
 		return
 	}
-	if r.addAdmins(); identity.AwaitsReopening(r.exported.Cluster()) {
+	if r.addAdmins(); identity.RetentionPaused(r.exported.Cluster()) {
 		next := r.nextConfig()
 		next.Settings.ReopenedIn = r.exported.Cluster().Era().Serial
 		proposeAmong(pick(r.rand, r.admins), r.admins, &wire.Propose{Next: next})

@@ -278,9 +278,10 @@ func (s *Sitting) Cut(state *control.State) (carried []*control.Decided, _ error
 			return nil, err
 		}
 	}
-	if kept := state.Cluster(); max(kept.Rules(), identity.Rules(opening.Rules)) >= identity.SeventhRules {
-		opening.Closes = !s.Plan.GetKeepsAll() || identity.AwaitsReopening(kept)
-	}
+	kept := state.Cluster()
+	rules := max(kept.Rules(), identity.Rules(opening.Rules))
+	opening.PausesRetention = rules >= identity.SeventhRules && (!s.Plan.GetKeepsAll() || identity.RetentionPaused(kept))
+	opening.Closes = rules >= identity.EighthRules && (!s.Plan.GetKeepsAll() || identity.AwaitsReopening(kept))
 	block, err := state.OpenNext(control.OpeningBlock(opening.Last+1, wire.Encode(opening)))
 	if err != nil {
 		return nil, err

@@ -88,6 +88,8 @@ func (s *Report) clusterProblems(cluster *identity.Cluster) []Problem {
 	}
 	if quorum.Count(s.Brokers, func(b Broker) bool { return b.GetAwaitsReopening() }) >= s.witnesses {
 		add(ProblemClosed, "clients and retention wait, since %s", identity.ClosedBecause)
+	} else if quorum.Count(s.Brokers, func(b Broker) bool { return b.GetRetentionPaused() }) >= s.witnesses {
+		add(ProblemRetention, "retention is paused, since %s", identity.ClosedBecause)
 	}
 	for _, group := range s.HeldBy {
 		var topics []string

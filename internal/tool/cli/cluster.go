@@ -70,7 +70,7 @@ func (a *app) clusterUpdate() *cobra.Command {
 
 func clusterReopen(a *app) *cobra.Command {
 	return a.proposing(&cobra.Command{
-		Use: "reopen", Short: "Propose to let clients work and events expire again, after a recovery",
+		Use: "reopen", Aliases: []string{"resume-retention"}, Short: "Propose to let clients work and events expire again, after a recovery",
 		Long: `Propose to let clients work and events expire again, after a recovery.
 
 A recovery that may lose blocks may lose the votes in them, such as a ban, a shorter list of readers or a longer age.

@@ -152,11 +152,16 @@ func (a *app) recoverApply() *cobra.Command {
 			for _, name := range unlisted {
 				note("The admission of %s was in lost blocks. It is still a member, but %s", name, relist)
 			}
-			closed := era.Terms.GetCloses()
+			closed, paused := era.Terms.GetCloses(), era.Terms.GetPausesRetention()
 			if closed {
 				note("The cluster is closed, so clients and retention wait, since %s.", identity.ClosedBecause)
+			} else if paused {
+				note("Retention is paused, since %s.", identity.ClosedBecause)
 			}
-			outcome := map[string]any{"height": era.Last, "era": era.Serial, "not_taken": unheard, "repeat_revocations": unrevoked, "unlisted_newcomers": unlisted, "closed": closed}
+			outcome := map[string]any{
+				"height": era.Last, "era": era.Serial, "not_taken": unheard, "repeat_revocations": unrevoked, "unlisted_newcomers": unlisted,
+				"paused_retention": paused, "closed": closed,
+			}
 			return a.print(outcome, func(t *table) {
 				t.row(fmt.Sprintf("The cluster is running again, above block %d.", era.Last))
 			})

@@ -90,11 +90,13 @@ func planRisks(p *recovery.Plan) []string {
 	default:
 		add("%s, unless %d or more of %s hide later blocks or run on old disks that were not marked.", kept, liars, names(p.Whole()))
 	}
-	if p.MayLoseVotes() && identity.Rules(p.Statement.GetRules()) >= identity.SeventhRules {
+	if rules := identity.Rules(p.Statement.GetRules()); p.MayLoseVotes() && rules >= identity.EighthRules {
 		add("Votes in any lost blocks are lost too, so a topic may no longer list its archives. So is one that took a reader, writer or worker off a list, banned a member or paused a group. " +
 			"Clients and retention will wait until you have repeated them, and each lost request to pause, and a quorum has approved tallylog cluster reopen.")
 	} else if p.MayLoseVotes() {
-		if p.Statement.GetGiveUp() || p.LiarsToLose() == 0 {
+		if rules == identity.SeventhRules {
+			add("Votes in any lost blocks are lost too, so a topic may no longer list its archives. Retention will pause until you have repeated them and run tallylog cluster reopen.")
+		} else if p.Statement.GetGiveUp() || p.LiarsToLose() == 0 {
 			add("Votes in lost blocks are lost too, so a topic may no longer list its archives, and retention then waits for none. Check each with tallylog topic describe before producers start.")
 		}
 		add("A lost vote that took a reader, writer or worker off a list, banned a member or paused a group is undone as soon as the cluster runs, and nothing waits for it. " +
