@@ -39,13 +39,7 @@ type archiveOptions struct {
 }
 
 // S3 says how to reach a service that speaks S3. The endpoint is a URL.
-type S3 struct {
-	Endpoint, Region, AccessKey, SecretKey string
-	// SessionToken comes with temporary keys.
-	SessionToken string
-	// Renew, if set, gives the keys for each request, so that temporary ones can be replaced. It must be quick.
-	Renew func() (accessKey, secretKey, sessionToken string) `json:"-"`
-}
+type S3 struct{ Endpoint, Region, AccessKey, SecretKey string }
 
 // WithS3 is needed for an archive at s3://BUCKET/PREFIX.
 func WithS3(s S3) ArchiveOption { return func(o *archiveOptions) { o.s3 = s } }

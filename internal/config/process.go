@@ -116,8 +116,6 @@ type BrokerFile struct {
 	Archive          string `toml:"archive,omitempty"`
 	S3               string `toml:"s3,omitempty"`
 	ArchiveReadBytes Size   `toml:"archive_read_bytes,omitempty"`
-
-	Caps Caps `toml:"caps,omitempty"`
 }
 
 // Broker is a loaded BrokerFile, with its defaults.
@@ -135,7 +133,6 @@ type Broker struct {
 	Archive          string
 	S3               S3
 	ArchiveReadBytes int64
-	Caps             map[string]int64
 }
 
 // LoadBroker reads a broker's settings and all that they name, but for its data.
@@ -182,9 +179,7 @@ func (file BrokerFile) loadAt(path, advertise string) (*Broker, error) {
 		Identity: id, Data: Beside(path, file.Data), State: file.stateFolder(path), CacheBytes: int(cache), SpoolBytes: int64(file.SpoolBytes), SendBytes: int64(file.SendBytes),
 		Listen: listen, Advertise: advertise, Metrics: metrics, AuditLog: besideIfSet(path, file.AuditLog),
 	}
-	var badCap error
-	b.Caps, badCap = file.Caps.load()
-	return b, in(path, cmp.Or(required("data", file.Data), err, badCap, file.loadArchive(path, b)))
+	return b, in(path, cmp.Or(required("data", file.Data), err, file.loadArchive(path, b)))
 }
 
 func (file BrokerFile) loadArchive(path string, b *Broker) (err error) {
@@ -219,7 +214,6 @@ type RelayFile struct {
 	Listen    string `toml:"listen,omitempty"`
 	Metrics   string `toml:"metrics,omitempty"`
 	AuditLog  string `toml:"audit_log,omitempty"` // as in BrokerFile
-	Caps      Caps   `toml:"caps,omitempty"`
 }
 
 // Relay is a loaded RelayFile, with its defaults.
@@ -228,7 +222,6 @@ type Relay struct {
 	Listen, Advertise string
 	Metrics           Metrics
 	AuditLog          string
-	Caps              map[string]int64
 }
 
 // LoadRelay reads a relay's settings and all that they name.
@@ -246,8 +239,7 @@ func LoadRelay(path string) (*Relay, error) {
 	}
 	listen := cmp.Or(file.Listen, file.Advertise)
 	metrics, err := MetricsAt(file.Metrics, listen)
-	caps, badCap := file.Caps.load()
-	return &Relay{id, listen, file.Advertise, metrics, besideIfSet(path, file.AuditLog), caps}, in(path, cmp.Or(err, badCap))
+	return &Relay{id, listen, file.Advertise, metrics, besideIfSet(path, file.AuditLog)}, in(path, err)
 }
 
 // StoreFile is a store's settings. Its certificate and key are its broker's.
@@ -267,9 +259,6 @@ func LoadStore(path string) (*Store, error) {
 	}
 	if err := cmp.Or(required("advertise", file.Advertise), identity.CheckAddress(file.Advertise)); err != nil {
 		return nil, in(path, err)
-	}
-	if len(file.Caps) > 0 {
-		return nil, fmt.Errorf("%s: a store takes no producers, so it has no caps: give them to the member's broker and relays", path)
 	}
 	loaded, err := file.loadAt(path, file.Advertise)
 	if err != nil {
@@ -324,37 +313,17 @@ func splitAddress(name, address string) (host string, port int, err error) {
 
 // S3 is a file that says how to reach an S3 service. It converts to a bucket.Access.
 type S3 struct {
-	Endpoint     string `toml:"endpoint"`
-	Region       string `toml:"region"`
-	AccessKey    string `toml:"access_key"`
-	SecretKey    string `toml:"secret_key"`
-	SessionToken string `toml:"session_token,omitempty"`
-	// Renew reads the file again for its keys.
-	Renew func() (accessKey, secretKey, sessionToken string) `toml:"-"`
+	Endpoint  string `toml:"endpoint"`
+	Region    string `toml:"region"`
+	AccessKey string `toml:"access_key"`
+	SecretKey string `toml:"secret_key"`
 }
 
 // LoadS3 reads one, which must be as closely kept as a key. With no path it gives the zero value, which suits a folder.
-func LoadS3(path string) (S3, error) {
+func LoadS3(path string) (s S3, err error) {
 	if path == "" {
-		return S3{}, nil
+		return s, nil
 	}
-	s, err := readS3(path)
-	var last atomic.Pointer[S3]
-	last.Store(new(s))
-	s.Renew = func() (string, string, string) {
-		// The last keys stay while the file cannot be read, or has those of another service, which this one must not see.
-		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() { // a pipe would wait for another writer
-			if now, err := readS3(path); err == nil && now.Endpoint == s.Endpoint && now.Region == s.Region {
-				last.Store(&now)
-			}
-		}
-		keys := last.Load()
-		return keys.AccessKey, keys.SecretKey, keys.SessionToken
-	}
-	return s, err
-}
-
-func readS3(path string) (s S3, err error) {
 	if err = Read(path, &s); err != nil {
 		return s, err
 	}

@@ -85,7 +85,6 @@ func (r *Relay) tellToWait(p *producerConn, wait time.Duration) {
 		m.Wait, m.MoveTo, p.moveTo, m.WantsHashes = int64(wait), p.moveTo, nil, !r.wary.Load()
 		stage := r.Client.Trust.Cluster().Stage()
 		m.Era, m.Version, m.Turn = stage.Serial, stage.Version, int64(p.turn)
-		m.Cap = p.application.share()
 	}
 	if g := p.gathered; len(g.leaves) > 0 {
 		m.Earlier, m.Result = g.leaves[:len(g.leaves)-1], g.bundle.prove(g.index)

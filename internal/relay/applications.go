@@ -23,8 +23,6 @@ const (
 	linkParts = 32
 	// lookEvery is how often the links are looked at, since nothing says when they have room.
 	lookEvery = time.Millisecond
-	// A capped application may save up capSaves of its rate, and have capAhead of it without a result beyond a trip's.
-	capSaves, capAhead = 100 * time.Millisecond, 100 * time.Millisecond
 	// Applications with few producers take at most one part in fewParts more than the member's pace allows.
 	fewParts = 8
 )
@@ -35,7 +33,6 @@ type application struct {
 	valve     *fair.Valve
 	producers []*producerConn
 	senders   int           // of those, at the last tick
-	cap       *rate.Limiter // nil if it has none
 	batches   *rate.Limiter // keeps it from running its member into debt with brokers, before they have set a pace
 	line      []sent        // not yet admitted to the queue
 	waiting   int           // bytes in the line or the queue
@@ -43,7 +40,6 @@ type application struct {
 	grant     int           // of each producer
 	part      float64       // of the member's pace, that its producers keep to
 	throttled bool          // it is in Relay.held
-	figures   Capped
 }
 
 // applications is all of the host's.
@@ -68,15 +64,6 @@ func (r *Relay) newApplication(m *member) *application {
 func (r *Relay) batchBudget() (rate.Limit, int) {
 	budget := r.Client.Trust.Cluster().BatchBudget()
 	return rate.Limit(credit.Batches(float64(budget))), credit.Burst(budget) / 2
-}
-
-func (as *applications) start() {
-	as.named = map[string]*application{}
-	for name, bytes := range as.Caps {
-		a := as.newApplication(as.host)
-		a.cap, a.figures.Rate = rate.NewLimiter(rate.Limit(bytes), 1+int(float64(bytes)*capSaves.Seconds())), bytes
-		as.named[name] = a
-	}
 }
 
 // of returns a producer's application. Another member could make up any number of names, so its producers are all one.
@@ -108,10 +95,6 @@ func (as *applications) admit(s sent) {
 	if as.count(a, size); as.sending > 1 && a.member.own && !s.from.gone {
 		a.batches.ReserveN(as.loop.Now(), 1)
 	}
-	if a.cap != nil && !s.from.gone {
-		a.figures.Bytes += uint64(size)
-		fair.Spend(a.cap, as.loop.Now(), size)
-	}
 	as.waiting.Push(s.from.conn.Peer().Member, s, size)
 }
 
@@ -125,7 +108,7 @@ func (as *applications) count(a *application, bytes int) {
 // admits reports whether an application's next batch may join the queue. If only time can change that, it sets the alarm.
 func (as *applications) admits(a *application) bool {
 	s := as.stream
-	if wait := max(owed(a.cap, as.loop.Now()), owed(a.batches, as.loop.Now())); wait > 0 {
+	if wait := owed(a.batches, as.loop.Now()); wait > 0 {
 		if s != nil {
 			s.nextBundle.Within(wait)
 		}
@@ -160,11 +143,8 @@ func (as *applications) overdrawn() bool {
 
 func (as *applications) queued() int { return as.waiting.Bytes(as.Client.Credential.Member) }
 
-// owed returns how long it is until an allowance, which may be nil, is out of debt.
+// owed returns how long it is until an allowance is out of debt.
 func owed(allowance *rate.Limiter, now time.Time) time.Duration {
-	if allowance == nil {
-		return 0
-	}
 	return time.Duration(max(-allowance.TokensAt(now), 0) / float64(allowance.Limit()) * float64(time.Second))
 }
 
@@ -197,16 +177,13 @@ func (as *applications) takeTurns() {
 
 // review forgets the applications that have left, and shares out the host's window and pace among the rest.
 func (as *applications) review(now time.Time) {
-	maps.DeleteFunc(as.named, func(_ string, a *application) bool { return a.cap == nil && len(a.producers)+a.waiting+a.admitted == 0 })
+	maps.DeleteFunc(as.named, func(_ string, a *application) bool { return len(a.producers)+a.waiting+a.admitted == 0 })
 	senders, demands := 0, make([]float64, 0, len(as.named))
 	as.sending = 0
 	for _, a := range as.named {
 		if a.senders = quorum.Count(a.producers, func(p *producerConn) bool { return p.sending(now) }); a.senders > 0 {
 			as.sending, senders = as.sending+1, senders+a.senders
 			demands = append(demands, a.demand())
-		}
-		if owed(a.cap, now) > 0 && len(a.line) > 0 {
-			a.figures.Held += tickEvery
 		}
 	}
 	part := float64(credit.ProducerGrant(as.host.window, maxWaiting/2, demands))
@@ -217,18 +194,6 @@ func (as *applications) review(now time.Time) {
 		if a.part = 1; as.sending > 1 {
 			a.part = min(float64(fewParts*(as.sending-1)*max(a.senders, 1))/float64(senders), 1)
 		}
-		if a.cap == nil {
-			a.grantProducers(part)
-		} else {
-			a.grantProducers(min(part, float64(a.cap.Limit())*(as.stream.trip.Mean+capAhead).Seconds()))
-		}
+		a.grantProducers(part)
 	}
-}
-
-// share is a capped application's rate for each of its producers, or 0.
-func (a *application) share() int64 {
-	if a.cap == nil {
-		return 0
-	}
-	return max(a.figures.Rate/int64(max(a.senders, 1)), 1)
 }

@@ -55,7 +55,7 @@ func (r *Relay) nextWord(a *application) time.Duration {
 	if s == nil {
 		return 0
 	}
-	if s.ration.wait(now) > 0 || (s.full() || len(a.line) > 0) && now.Sub(s.lastResult) <= stalledAfter || owed(a.cap, now) > 0 && s.waited() <= stalledAfter {
+	if s.ration.wait(now) > 0 || (s.full() || len(a.line) > 0) && now.Sub(s.lastResult) <= stalledAfter {
 		return max(wordEvery, time.Duration(len(r.host.producers))*wordCost)
 	}
 	return 0

@@ -18,17 +18,6 @@ type Figures struct {
 	Outstanding int
 	// Trip is what a bundle typically takes from being sent to its result, or what the oldest has waited if that is more.
 	Trip time.Duration
-	// Capped has each application that Config.Caps names.
-	Capped map[string]Capped
-}
-
-// Capped sums up an application that has a cap.
-type Capped struct {
-	// Rate is the cap, in bytes a second.
-	Rate int64
-	// Bytes counts what it has sent, and Held is for how long the cap has kept it waiting.
-	Bytes uint64
-	Held  time.Duration
 }
 
 // Figures is at most a tick old. It is safe from any goroutine.
@@ -46,10 +35,6 @@ func (r *Relay) publishFigures() {
 	}
 	if s := r.stream; s != nil {
 		f.Outstanding, f.Trip = s.bytes, max(s.trip.Mean, s.waited())
-	}
-	f.Capped = make(map[string]Capped, len(r.Caps))
-	for name := range r.Caps {
-		f.Capped[name] = r.apps.named[name].figures
 	}
 	r.figures.Store(&f)
 }

@@ -49,6 +49,8 @@ The goal was a wait at most a quarter longer. It is met across sites and beside 
 
 ## Caps
 
+**Caps were a feature, and were taken out before any release.** Their code is in 44bb24ce.
+
 `caps` in a relay's or broker's settings gives an application a bucket of bytes, which outlives its connections. Its grant is cut to about a trip's worth, so its backlog stays in its producers' buffers, and the relay tells them to wait. The cap is for each relay. One in the certificate would have reached every relay, but released builds refuse an unknown unit, and a change would need a new certificate and a revocation.
 
 The relay also tells each producer its part of the cap. The producer then takes no wait at home for a slow relay, and keeps to that part at other members' relays. There it does not count a wait for credit against the relay, so a hostile one can hold it to a batch for each trip.

@@ -8,8 +8,6 @@ An archive needs only to put an object, read a range of one, and delete one. It 
 
 The library's own retries end once the headers have come, so a body that broke off was an error. They are off, and each request gets four attempts of ours. An attempt ends when 256 KiB have not moved for 20 s. A deadline for the whole would fail a large step on a narrow link.
 
-Temporary keys need a session token, and expire while an archiver runs. So each request reads the file again, and keeps the last keys if it is unreadable or names another service. A named pipe is read only once, since a second opening would hang every request. Asking a token service ourselves would break the rule above. Only a mock has checked this.
-
 ## What was checked
 
 | Assumption | What we found | So |

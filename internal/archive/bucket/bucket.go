@@ -54,10 +54,6 @@ type Bucket interface {
 // Access says how to reach an S3 service. Nothing else is consulted, and a folder needs none of it.
 type Access struct {
 	Endpoint, Region, AccessKey, SecretKey string
-	// SessionToken comes with temporary keys.
-	SessionToken string
-	// Renew, if set, gives the keys for each request. A voter tells its stores the rest as JSON.
-	Renew func() (accessKey, secretKey, sessionToken string) `json:"-"`
 }
 
 // Open takes s3://BUCKET/PREFIX or the path of a folder. It touches neither.

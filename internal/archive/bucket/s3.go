@@ -55,7 +55,7 @@ func openS3(location string, a Access) (Bucket, error) {
 		return nil, errors.New("the S3 endpoint must be https://HOST[:PORT], or the same with http")
 	}
 	b.client, err = minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: credentials.New(keys(a)), Region: a.Region, Secure: endpoint.Scheme == "https",
+		Creds: credentials.NewStaticV4(a.AccessKey, a.SecretKey, ""), Region: a.Region, Secure: endpoint.Scheme == "https",
 		Transport:  &http.Transport{MaxIdleConnsPerHost: idleConns, IdleConnTimeout: b.patience, DisableCompression: true},
 		MaxRetries: 1, // the library would not try again a body that breaks off
 	})
@@ -65,22 +65,6 @@ func openS3(location string, a Access) (Bucket, error) {
 	b.client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
 	return b, nil
 }
-
-// keys is how the library asks for those of an Access.
-type keys Access
-
-func (k keys) Retrieve() (credentials.Value, error) {
-	if k.Renew != nil {
-		k.AccessKey, k.SecretKey, k.SessionToken = k.Renew()
-	}
-	return credentials.Value{AccessKeyID: k.AccessKey, SecretAccessKey: k.SecretKey, SessionToken: k.SessionToken, SignerType: credentials.SignatureV4}, nil
-}
-
-func (k keys) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
-	return k.Retrieve()
-}
-
-func (k keys) IsExpired() bool { return k.Renew != nil }
 
 func (b *s3) Put(ctx context.Context, name string, data []byte) error {
 	return b.put(ctx, name, data, minio.PutObjectOptions{})

@@ -6,15 +6,12 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
-	"github.com/tallyway/tallylog/internal/config"
 )
 
 func accessTo(endpoint string) bucket.Access {
@@ -54,44 +51,6 @@ func TestEverySettingMustBeGivenWhateverTheEnvironmentSays(t *testing.T) {
 	for _, url := range []string{"", "s3://", "s3://bank/../other", "gs://bank"} {
 		if _, err := bucket.Open(url, accessTo("http://127.0.0.1:1")); err == nil {
 			t.Errorf("%q is accepted", url)
-		}
-	}
-}
-
-func TestTemporaryKeysAreSentWithTheirTokenAndRenewedFromTheirFile(t *testing.T) {
-	var got atomic.Pointer[http.Header]
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		got.Store(&r.Header)
-		w.WriteHeader(http.StatusNoContent)
-	}))
-	defer server.Close()
-	path := filepath.Join(t.TempDir(), "s3.toml")
-	settings := func(endpoint, name string) string {
-		return fmt.Sprintf("endpoint = %q\nregion = 'r'\naccess_key = '%s-key'\nsecret_key = 's'\nsession_token = '%[2]s-token'\n", endpoint, name)
-	}
-	var b bucket.Bucket
-	for _, step := range []struct{ file, want string }{
-		{settings(server.URL, "first"), "first"},
-		{settings(server.URL, "second"), "second"},
-		{"endpoint =", "second"},
-		{settings("http://127.0.0.1:1", "other"), "second"},
-	} {
-		if err := os.WriteFile(path, []byte(step.file), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		if b == nil {
-			access, err := config.LoadS3(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			b = open(t, "s3://bank/log", bucket.Access(access))
-		}
-		if err := b.Delete(t.Context(), "object"); err != nil {
-			t.Fatal(err)
-		}
-		h := got.Load()
-		if signed := h.Get("Authorization"); h.Get("X-Amz-Security-Token") != step.want+"-token" || !strings.Contains(signed, step.want+"-key/") || !strings.Contains(signed, "x-amz-security-token") {
-			t.Errorf("with the file %q, a request had %v, want the %s keys", step.file, h, step.want)
 		}
 	}
 }

@@ -106,7 +106,7 @@ func (a *Archive) Exists() bool { return a.bucket.Load() != nil }
 
 // Place implements datadir.Archive.
 func (a *Archive) Place() []byte {
-	encoded, _ := json.Marshal(a.cfg.Place) // only strings are encoded
+	encoded, _ := json.Marshal(a.cfg.Place) // it has only strings
 	return encoded
 }
 

@@ -99,17 +99,3 @@ func TestMembersShareTheBytesThatMayBeRead(t *testing.T) {
 		}
 	})
 }
-
-func TestAStoreFindsItsVotersArchive(t *testing.T) {
-	renew := func() (string, string, string) { return "key", "secret", "" }
-	for _, place := range []Place{{URL: t.TempDir()}, {URL: t.TempDir(), Access: bucket.Access{Renew: renew}}} {
-		voter, err := New(t.Context(), Config{Place: place})
-		store, storeErr := New(t.Context(), Config{})
-		if err = errors.Join(err, storeErr); err != nil {
-			t.Fatal(err)
-		}
-		if store.Follow(voter.Place()); !store.Exists() {
-			t.Errorf("it has none, after being told %q", voter.Place())
-		}
-	}
-}

@@ -39,7 +39,6 @@ type route struct {
 	// asked is the pace that the relay last asked for.
 	asked time.Duration
 	beat  beat
-	cap   rateCap
 	// hashes says that the relay wants each batch's.
 	hashes bool
 	// attempt counts connections, so that an old one's callbacks do nothing.
@@ -178,7 +177,6 @@ func (r *route) obey(m *wire.ToProducer, arrived time.Time) {
 	r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
 	r.grant = int(min(max(cmp.Or(m.Grant, maxBuffered), 1), maxBuffered))
 	if !r.guest() {
-		r.cap.bytes = max(m.Cap, 0)
 		r.watch.allow(max(r.p.pace, min(time.Duration(m.Wait), maxPatience)), m.Result == nil)
 	}
 }

@@ -141,7 +141,7 @@ func (r *route) review() {
 	if r.current == nil || r.watch.judging() {
 		return
 	}
-	if r.home() && (r.watch.lag.Mean < slowAfter+r.turn || r.cap.bytes > 0) {
+	if r.home() && r.watch.lag.Mean < slowAfter+r.turn {
 		r.stayed = 0
 		r.reviewed = time.Time{} // what the brokers last said will not explain the next slow spell
 		return
@@ -167,10 +167,7 @@ func (r *route) reconsider(news client.RelayNews) {
 	}
 }
 
-// slowAtHome is false under a cap, which explains any wait.
-func (r *route) slowAtHome() bool {
-	return r.home() && r.cap.bytes == 0 && len(r.p.inFlight) > 0 && r.watch.slow()
-}
+func (r *route) slowAtHome() bool { return r.home() && len(r.p.inFlight) > 0 && r.watch.slow() }
 
 // shed leaves a relay of the producer's own member that is slow only from here, as over a bad link.
 // The producer's own load, link or machine may be the cause, so it tries only its member's next.

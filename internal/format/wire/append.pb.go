@@ -36,7 +36,6 @@ type ToProducer struct {
 	NextBeat    int64  `protobuf:"varint,7,opt,name=next_beat,json=nextBeat,proto3" json:"next_beat,omitempty"`           // how soon one is due, or 0 if that does not matter
 	Slowness    uint32 `protobuf:"varint,8,opt,name=slowness,proto3" json:"slowness,omitempty"`                           // of the relay itself, as a stall.Slowness
 	WantsHashes bool   `protobuf:"varint,13,opt,name=wants_hashes,json=wantsHashes,proto3" json:"wants_hashes,omitempty"` // so that it need not hash the batches itself
-	Cap         int64  `protobuf:"varint,14,opt,name=cap,proto3" json:"cap,omitempty"`                                    // the producer's part of its application's cap, in bytes a second, or 0 if that has none
 	// Only a standalone relay of the producer's own member is believed about the rest.
 	MoveTo        *StreamInfo `protobuf:"bytes,9,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"` // another such relay, which the producer should use
 	Era           uint64      `protobuf:"varint,10,opt,name=era,proto3" json:"era,omitempty"`                   // the serial of the relay's
@@ -137,13 +136,6 @@ func (x *ToProducer) GetWantsHashes() bool {
 		return x.WantsHashes
 	}
 	return false
-}
-
-func (x *ToProducer) GetCap() int64 {
-	if x != nil {
-		return x.Cap
-	}
-	return 0
 }
 
 func (x *ToProducer) GetMoveTo() *StreamInfo {
@@ -817,7 +809,7 @@ var File_append_proto protoreflect.FileDescriptor
 
 const file_append_proto_rawDesc = "" +
 	"\n" +
-	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xff\x02\n" +
+	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xed\x02\n" +
 	"\n" +
 	"ToProducer\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x12\n" +
@@ -828,8 +820,7 @@ const file_append_proto_rawDesc = "" +
 	"\x04beat\x18\x06 \x01(\x03R\x04beat\x12\x1b\n" +
 	"\tnext_beat\x18\a \x01(\x03R\bnextBeat\x12\x1a\n" +
 	"\bslowness\x18\b \x01(\rR\bslowness\x12!\n" +
-	"\fwants_hashes\x18\r \x01(\bR\vwantsHashes\x12\x10\n" +
-	"\x03cap\x18\x0e \x01(\x03R\x03cap\x12-\n" +
+	"\fwants_hashes\x18\r \x01(\bR\vwantsHashes\x12-\n" +
 	"\amove_to\x18\t \x01(\v2\x14.tallylog.StreamInfoR\x06moveTo\x12\x10\n" +
 	"\x03era\x18\n" +
 	" \x01(\x04R\x03era\x12\x18\n" +

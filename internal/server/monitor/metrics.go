@@ -105,12 +105,6 @@ func (s scrape) relay(f relay.Figures) {
 	s.add("relay_brokers", float64(f.Brokers), "Brokers connected.")
 	s.add("relay_outstanding_bytes", float64(f.Outstanding), "Bytes sent and not yet executed.")
 	s.add("relay_trip_seconds", f.Trip.Seconds(), "Typical time from sending a bundle to its result, or the wait of the oldest if that is longer.")
-	for name, capped := range f.Capped {
-		s := s.of("application", name)
-		s.add("relay_cap_bytes_per_second", float64(capped.Rate), "The most that a capped application may send through this relay.")
-		s.add("relay_capped_bytes_total", float64(capped.Bytes), "Bytes that it has sent.")
-		s.add("relay_capped_seconds_total", capped.Held.Seconds(), "Time for which its cap has kept it waiting.")
-	}
 }
 
 func (s scrape) agreement(b *wire.BrokerStatus) {
