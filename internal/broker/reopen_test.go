@@ -70,3 +70,19 @@ func TestARecoveryThatLosesNothingNeitherClosesNorReopens(t *testing.T) {
 	recoverAndWant(false)
 	l.appendMany(3, 100)
 }
+
+func TestARecoveryUnderTheSeventhRulesPausesOnlyRetention(t *testing.T) {
+	t.Parallel()
+	l := startLoadedWith(t, 4, func(c *wire.Cluster) { c.Settings, c.Rules = keepAll(), uint32(identity.SeventhRules) })
+	l.appendMany(3, 100)
+	l.RunFor(time.Second)
+	l.wipe(0, 1, 2)
+	l.apply(l.plan(3))
+	l.Await("every broker votes", 20*time.Second, l.AllVoting)
+	l.appendMany(3, 100)
+	if status := l.status(0); !status.RetentionPaused || status.AwaitsReopening {
+		t.Fatalf("paused: %v, and closed: %v", status.RetentionPaused, status.AwaitsReopening)
+	}
+	l.Reopen()
+	l.Await("retention is resumed", 5*time.Second, func() bool { return !l.status(0).RetentionPaused })
+}

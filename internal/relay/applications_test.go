@@ -21,7 +21,6 @@ type application struct {
 	t         *testing.T
 	c         *brokertest.Cluster
 	loop      loop.Loop
-	offering  loop.Timer
 	producers []*producer.Producer
 	added     map[*producer.Batch][]time.Duration
 	waits     []time.Duration // of the events that were appended

@@ -14,7 +14,7 @@ import (
 )
 
 // Each of these killedFixtures also has a backup, which its release's command took midway, and what a client had read by then.
-var backupFixtures = []string{"format-5-killed.zip", "format-6-killed.zip"}
+var backupFixtures = []string{"format-5-killed.zip", "format-6-killed.zip", "format-7-killed.zip"}
 
 const backupFolder, backupContentsFile = "backup", "backup-contents.txt"
 

@@ -20,7 +20,8 @@ import (
 // had read by then, or the start of one for a row that was acknowledged. From the third on, the
 // topic is private, and three members have stores.
 var killedFixtures = []string{
-	"format-1-killed.zip", "format-2-killed.zip", "format-3-killed.zip", "format-4-killed.zip", "format-5-killed.zip", "format-6-killed.zip",
+	"format-1-killed.zip", "format-2-killed.zip", "format-3-killed.zip", "format-4-killed.zip",
+	"format-5-killed.zip", "format-6-killed.zip", "format-7-killed.zip",
 }
 
 func TestFoldersOfAnEarlierBuildThatWasKilledUnderLoadOpenWhole(t *testing.T) {

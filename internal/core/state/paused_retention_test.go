@@ -15,7 +15,7 @@ func recoverLosingVotes(t *testing.T, l *statetest.Log, serial uint64) {
 	t.Helper()
 	height := l.State.Height()
 	opening := identitytest.Opening(l.State.Cluster(), serial, height, height)
-	opening.Time, opening.Closes = l.Now, true
+	opening.Time, opening.PausesRetention = l.Now, true
 	block, err := l.State.OpenNext(control.OpeningBlock(height+1, wire.Encode(opening)))
 	if err != nil {
 		t.Fatal(err)
