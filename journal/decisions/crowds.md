@@ -44,7 +44,7 @@ When 6,000 producers opened within 2 s, the old build lost 1,017 lanes and refus
 
 ## Lanes move about once
 
-Once joins were spread over 20 s, each newcomer took an even share, and gave most of it to those behind. One run made 1,320 handoffs of 512 lanes. Under the seventh rules, 16 joins in 2 s are a storm, in which a newcomer takes only one lane from others. It gets the rest when the storm ends, or after 10 s, since a hostile member can keep one going.
+Once joins were spread over 20 s, each newcomer took an even share, and gave most of it to those behind. One run made 1,320 handoffs of 512 lanes. Under the eighth rules, 16 joins in 2 s are a storm, in which a newcomer takes only one lane from others. It gets the rest when the storm ends, or after 10 s, since a hostile member can keep one going.
 
 | In the group's model, 512 lanes and 14 workers | 100 join in 1 s | 600 in 6 s |
 |---|---|---|

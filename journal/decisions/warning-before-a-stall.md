@@ -1,6 +1,6 @@
 # Warning a worker before a stall
 
-From the seventh rules, a group warns a worker when one of its lanes' clocks is half run. The worker then asks every broker. The judge has not changed, and has no new excuse.
+From the eighth rules, a group warns a worker when one of its lanes' clocks is half run. The worker then asks every broker. The judge has not changed, and has no new excuse.
 
 ## The problem
 

@@ -15,12 +15,12 @@ import (
 // MaxDebts bounds the lanes of one statement.
 const MaxDebts = 2 * identity.MaxLanes
 
-// DebtsMayTrail is how old the block may be that dates a statement of debts alone. An overloaded broker executes late, while
-// what it says of its feeds is fresh. So debts count from when they are executed.
+// DebtsMayTrail is how old the block may be that dates a statement of debts alone, from the eighth rules. An overloaded
+// broker executes late, while what it says of its feeds is fresh. So debts count from when they are executed.
 const DebtsMayTrail = 8 * time.Second
 
-// lastWordLasts is how much longer a broker's debts count if it has stated nothing since. One that is short of room
-// also falls behind or goes quiet for seconds, which is no sign that it has paid.
+// lastWordLasts is how much longer a broker's debts count if it has stated nothing since, from the eighth rules.
+// One that is short of room also falls behind or goes quiet for seconds, which is no sign that it has paid.
 const lastWordLasts = 2 * SilenceLifetime
 
 // maxDebtFields allows for a worker with each lane.
@@ -28,19 +28,18 @@ const maxDebtFields = 8 * MaxDebts
 
 // ofDebts reports whether a statement is of debts alone. One that has nothing at all says that there are none.
 func ofDebts(env Env, statement *wire.Silence) bool {
-	return env.seventhRules() && len(statement.GetWorkers())+len(statement.GetUnheard()) == 0
+	return env.eighthRules() && len(statement.GetWorkers())+len(statement.GetUnheard()) == 0
 }
 
-// noteDebts takes one broker's statement. It passes over what is malformed or outdated.
-func (gs *Groups) noteDebts(env Env, seat wire.Seat, encoded []byte) {
+// noteDebts takes one broker's statement, which counts until a steady time. It passes over what is malformed or outdated.
+func (gs *Groups) noteDebts(env Env, seat wire.Seat, until int64, encoded []byte) {
 	var debts wire.Debts
 	if wire.DecodeAtMost(maxDebtFields, encoded, &debts) != nil {
 		return
 	}
-	until := env.Steady + int64(SilenceLifetime)
 	state := func(untils *[]int64) {
 		*untils = lengthened(*untils, int(seat)+1)
-		(*untils)[seat] = until
+		(*untils)[seat] = max((*untils)[seat], until)
 	}
 	owed, room := map[*group]map[uint32]bool{}, MaxDebts
 	for _, debt := range debts.Workers {
@@ -67,11 +66,13 @@ func (gs *Groups) noteDebts(env Env, seat wire.Seat, encoded []byte) {
 		}
 	}
 	for _, g := range gs.groups {
-		switch members := len(owed[g]); {
-		case members > 0:
-			if state(&g.LastWords); members >= min(g.mayStall(env)+1, membersWithLanes(g)) {
-				state(&g.ShortUntil)
-			}
+		members := len(owed[g])
+		if members > 0 && members >= min(g.mayStall(env)+1, membersWithLanes(g)) {
+			state(&g.ShortUntil)
+		}
+		switch {
+		case members > 0 && env.eighthRules():
+			state(&g.LastWords)
 		case int(seat) < len(g.LastWords):
 			g.LastWords[seat] = 0
 		}

@@ -37,7 +37,9 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 	verdicts := make([]verdict, len(g.Standings))
 	findings := review.Judge(lanes)
 	g.spells.noteReview(g, env, lanes)
-	reviewWarnings(g, env, findings)
+	if env.eighthRules() {
+		reviewWarnings(g, env, findings)
+	}
 	for number, found := range findings {
 		l := g.Lanes[number]
 		l.Clock = lanes[number].Clock

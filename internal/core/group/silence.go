@@ -19,7 +19,7 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 		return nil, wire.Refuse(wire.Refusal_DENIED, "only a broker may call a worker silent")
 	}
 	if at := statement.GetTime(); ofDebts(env, statement) && at <= env.Steady && at > env.Steady-int64(DebtsMayTrail) {
-		gs.noteDebts(env, seat, statement.GetDebts())
+		gs.noteDebts(env, seat, env.Steady+int64(SilenceLifetime), statement.GetDebts())
 		return &wire.GroupResult{}, nil
 	}
 	until := statement.GetTime() + int64(SilenceLifetime)
@@ -41,6 +41,9 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 			s.Unheard = true
 			s.group.noteWorkersChanged(env)
 		}
+	}
+	if env.seventhRules() && !env.eighthRules() {
+		gs.noteDebts(env, seat, until, statement.GetDebts())
 	}
 	return &wire.GroupResult{}, nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // If each worker of a crowd took its even share on joining, most lanes would move again for those behind it. So from
-// the seventh rules, while a storm of joins lasts, a newcomer takes one lane from others, and the rest of its share afterwards.
+// the eighth rules, while a storm of joins lasts, a newcomer takes one lane from others, and the rest of its share afterwards.
 const (
 	// A storm is stormJoins within stormSpan.
 	stormJoins, stormSpan = 16, int64(2 * time.Second)
@@ -24,14 +24,14 @@ func joinedSince(g *group, elapsed int64) int {
 
 // reviewStorm has lanes planned again if a storm may have held some back since the last review.
 func reviewStorm(g *group, env Env, passed int64) {
-	if env.seventhRules() && joinedSince(g, env.Elapsed-passed-stormSpan) >= stormJoins {
+	if env.eighthRules() && joinedSince(g, env.Elapsed-passed-stormSpan) >= stormJoins {
 		g.unsettled = true
 	}
 }
 
 // ration takes back from a solved problem the moves that can wait. before has the lanes as they were posed.
 func ration(g *group, env Env, p *assign.Problem, before []assign.Lane, ids []uint64) {
-	if !env.seventhRules() || len(ids) == 0 {
+	if !env.eighthRules() || len(ids) == 0 {
 		return
 	}
 	// If all are new, the first few have every lane, and have never shown that they can carry them.
@@ -62,5 +62,5 @@ const leastLanesForStandbys = 64
 // hasEnoughWorkers reports whether the latest to join comes after one for each lane, and a spare for every eight.
 func hasEnoughWorkers(g *group, env Env) bool {
 	lanes := len(g.Lanes)
-	return env.seventhRules() && lanes >= leastLanesForStandbys && len(g.Workers) > lanes+lanes/8
+	return env.eighthRules() && lanes >= leastLanesForStandbys && len(g.Workers) > lanes+lanes/8
 }

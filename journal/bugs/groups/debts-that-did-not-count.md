@@ -1,6 +1,6 @@
 # Overloaded brokers' debts did not count, so healthy workers lost lanes
 
-**How it showed.** Under a lasting overload beside f liars, healthy workers lost a few lanes for stalling: in 2 of 29 seeds of the simulated case, of which 20 played only its first 19 s, and in both rationed runs of `worst.toml` [at full size](../../decisions/seventh-at-full-size.md#the-tenth-cluster-the-worst-day-levels-off-but-is-never-usual). No release had this judge.
+**How it showed.** Under a lasting overload beside f liars, healthy workers lost a few lanes for stalling: in 2 of 29 seeds of the simulated case, of which 20 played only its first 19 s, and in both rationed runs of `worst.toml` [at full size](../../decisions/seventh-at-full-size.md#the-tenth-cluster-the-worst-day-levels-off-but-is-never-usual). The seventh rules have these faults, and the first two fixes need the eighth.
 
 Beside two liars that say nothing, a lane is safe only while every slow honest broker's [debts](../../decisions/offered-stalls.md) count at once. In each simulated loss that I traced, the worker had asked all of them, and had only two copies. Their word did not get through.
 

@@ -7,7 +7,7 @@
 1. A member is held back only once it has lost lanes. Until then it gains lanes with each join, and gets some of those that the other hostile member loses. Each has a fresh clock. The rule for storms of joins made that worse, since it gives newcomers the rest of their share later.
 2. The cut scenario has a third of the events in each lane, so a dripping rogue does two thirds of a lane's work, and not a fifth. Such a lane needs 14 s to reach the stall age.
 
-**Fix, of the first.** Under the seventh rules, a member gains no lane while most of its lanes' clocks are half run. That is no penalty, and ends with the lateness.
+**Fix, of the first.** Under the eighth rules, a member gains no lane while most of its lanes' clocks are half run. That is no penalty, and ends with the lateness.
 
 | In the model, with 512 lanes and three seeds: seconds until contained | Rogues arrive in 0.5 s | In 20 s |
 |---|---|---|

@@ -55,6 +55,6 @@ func (d *debts) state(now time.Time, cluster *identity.Cluster, workers group.Wo
 		}
 	}
 	clear(d.byWorker)
-	d.statedAt, d.owing = now, len(stated.Workers) > 0
-	return wire.Encode(stated), true
+	d.statedAt, d.owing = now, len(stated.Workers) > 0 && cluster.Rules() >= identity.EighthRules
+	return wire.Encode(stated), len(stated.Workers) > 0 || cluster.Rules() >= identity.EighthRules
 }
