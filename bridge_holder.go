@@ -226,7 +226,6 @@ func newHeldLane(h *Holder, core *worker.Lane) *HeldLane {
 	l.committed.Store(core.From)
 	core.OnAccepted = func() {
 		l.committed.Store(core.Committed())
-		l.settle(core.Committed()) // a pledge leaves its rejections until now
 		if l.rewindDue {
 			l.fill()
 		}

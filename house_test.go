@@ -141,7 +141,7 @@ var clockCalls = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc"
 func TestSimulatedCodeDoesNotReachTheMachine(t *testing.T) {
 	for _, p := range shipped(t) {
 		layer := layerOf(p.ImportPath)
-		if p.ImportPath == internal+"kafka/groups" || p.ImportPath == internal+"kafka/txn" {
+		if p.ImportPath == internal+"kafka/groups" {
 			layer = "core"
 		}
 		if !slices.Contains([]string{"core", "protocol", "client", "relay", "storage", "broker"}, layer) {

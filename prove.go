@@ -57,8 +57,8 @@ type ProvenEvent struct {
 	Rejections  []RejectedEvent
 	// Inputs is nil unless a worker emitted the event.
 	Inputs *ProvenInputs
-	// PossibleInputs is set instead if a Kafka transaction committed several lanes with the event. A proof from before
-	// version 6 of the rules also has it if the worker emitted equal results for several lanes at once.
+	// PossibleInputs is set instead if the worker emitted equal results for several lanes at once, and the proof
+	// does not say which this is. One that is made under version 6 of the rules or later always does.
 	PossibleInputs []ProvenInputs
 }
 

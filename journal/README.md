@@ -80,8 +80,8 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [ends-without-a-block](decisions/ends-without-a-block.md) | A quorum that has executed what it accepted says where a lane ends |
 | [kafka-users-and-groups](decisions/kafka-users-and-groups.md) | An unknown group is the member's own, and each user has a profile |
 | [kafka-several-topics](decisions/kafka-several-topics.md) | A Kafka consumer has a lane in all its group's topics or in none, and librdkafka is sent to fetch a refusal's reason |
-| [kafka-transactions](decisions/kafka-transactions.md) | The gateway keeps a transaction's records, and commits them with its offsets as one batch |
-| [transactions-checked](decisions/transactions-checked.md) | Transactions are judged from what clients were told |
+| [kafka-transactions](decisions/kafka-transactions.md) | Not released. The gateway keeps a transaction's records, and commits them with its offsets as one batch |
+| [transactions-checked](decisions/transactions-checked.md) | Not released. Transactions are judged from what clients were told |
 | [kafka-ordinary](decisions/kafka-ordinary.md) | A Kafka consumer's answers follow its commits, commits share blocks, and all consumers share one memory |
 | [leads](decisions/leads.md) | Execution notes when events are stamped ahead, so a look-up by time reads little |
 | [exactly-once](decisions/exactly-once.md) | A commit rides in the batch of its results |

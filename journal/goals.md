@@ -39,7 +39,7 @@ Figures at the full load are from crowded machines, and [their page](decisions/s
 | The leader's site is lost, and the others' p99 is under 300 within 2 s | Missed: 340 after 2 s |
 | 13 voters; 2 million/s; 1,000 machines | Not measured. At a tenth of the load, 13 voters with four lying had 105 to 142 |
 | **Kafka** | |
-| Transactions with Java, librdkafka and franz-go; a commit within two appends | Met; met |
+| Transactions with Java, librdkafka and franz-go; a commit within two appends | Met; met. They were not released |
 | Transactions of 100 records at half of `Emit`'s rate | Missed: 4% with one worker, and about 40% with 64 |
 
 ## The fifth release's

@@ -276,7 +276,7 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 | P185 | With `--users`, a Kafka client acts only under its own user's profile. An unknown `group.id` makes no group by default, and with `--unknown-groups` only for an admin | kafka.md, Users, An unknown `group.id` | Any act without a password or past a profile; a group that nobody asked for | none |
 | P186 | The audit log names each caller, and never has an event's contents | monitoring.md, The audit log | A key, header or value there | none |
 | P187 | A process accepts only a cluster file whose fingerprint its CA has signed or its settings name. A client that can save no file, or whose files are over a day old, first has a quorum confirm the keys | keys.md, Keeping the cluster file current | A client that believes another cluster, or f+1 old keys | none |
-| P190 | A Kafka transaction's acknowledged records and its consumer's offsets are appended in one block or not at all, and no aborted record is stored. Any gateway's answer to a commit or abort is true, unless it says that the program is fenced. A late request ends no other transaction, and a successor fences a zombie | guarantees.md, A result is appended exactly once; kafka.md, Transactions | An aborted read, a torn transaction, a lost write, or a payment with no result or two | Part: `transactions-are-whole`, for results |
+| P190 | Not released. A Kafka transaction's acknowledged records and its consumer's offsets are appended in one block or not at all, and no aborted record is stored. Any gateway's answer to a commit or abort is true, unless it says that the program is fenced. A late request ends no other transaction, and a successor fences a zombie | guarantees.md, A result is appended exactly once; kafka.md, Transactions | An aborted read, a torn transaction, a lost write, or a payment with no result or two | Part: `transactions-are-whole`, for results |
 
 ## Several topics, stalls, crowds, searches and shares
 

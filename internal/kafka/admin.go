@@ -6,13 +6,18 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/kafka/quirks"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -112,3 +117,83 @@ func (call) describeQuotas(_ context.Context, _ *kmsg.DescribeClientQuotasReques
 
 // listNone answers for the things that a gateway never has.
 func (call) listNone(context.Context, kmsg.Request, kmsg.Response) error { return nil }
+
+// groupsAtOnce is how many the gateway describes side by side.
+const groupsAtOnce = 8
+
+func (c call) listGroups(ctx context.Context, q *kmsg.ListGroupsRequest, r *kmsg.ListGroupsResponse) error {
+	const firstWithStates, patience = 4, 3 * time.Second
+	info, err := c.catalog.cluster(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience) // an outage leaves only the states unknown
+	defer cancel()
+	var asking errgroup.Group
+	asking.SetLimit(groupsAtOnce)
+	r.Groups = make([]kmsg.ListGroupsResponseGroup, len(info.Groups))
+	for i, g := range info.Groups {
+		if r.Groups[i] = (kmsg.ListGroupsResponseGroup{Group: g.Name, ProtocolType: consumerProtocol, GroupState: "Unknown"}); q.Version >= firstWithStates {
+			asking.Go(func() error {
+				described, err := c.catalog.client.DescribeGroup(ctx, g.Name)
+				if err == nil {
+					r.Groups[i].GroupState = stateOf(described)
+				}
+				return ctx.Err()
+			})
+		}
+	}
+	if err = asking.Wait(); len(q.StatesFilter) == 0 {
+		return nil
+	}
+	r.Groups = slices.DeleteFunc(r.Groups, func(g kmsg.ListGroupsResponseGroup) bool {
+		return !slices.ContainsFunc(q.StatesFilter, func(state string) bool { return strings.EqualFold(state, g.GroupState) })
+	})
+	return err
+}
+
+func stateOf(group *tallylog.GroupInfo) string {
+	if len(group.Workers) == 0 {
+		return "Empty"
+	}
+	return "Stable"
+}
+
+func (c call) describeGroups(ctx context.Context, q *kmsg.DescribeGroupsRequest, r *kmsg.DescribeGroupsResponse) error {
+	info, err := c.catalog.cluster(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(q.Groups))) {
+		a := kmsg.NewDescribeGroupsResponseGroup()
+		topics, group, err := c.describeGroup(ctx, info, name)
+		a.Group, a.ErrorCode, a.State, a.AuthorizedOperations = name, c.code(ofGroups, err), "Dead", mayDescribe
+		if g, err := info.group(name); err == nil {
+			a.AuthorizedOperations = c.operations(identity.KindGroup, g.Name)
+		}
+		if err == nil {
+			a.ProtocolType, a.Protocol, a.State, a.Members = consumerProtocol, leaderID, stateOf(group), membersOf(topics, group)
+			if len(group.Workers) == 0 && c.Has(quirks.HidesCommitErrors) {
+				a.State = emptyToKafkaJS
+			}
+		}
+		r.Groups = append(r.Groups, a)
+	}
+	return nil
+}
+
+// membersOf lists all the group's workers, whether or not they came through a gateway.
+func membersOf(topics []string, group *tallylog.GroupInfo) (members []kmsg.DescribeGroupsResponseGroupMember) {
+	lanes := map[uint64][]int32{}
+	for _, l := range group.Lanes {
+		lanes[l.Owner] = append(lanes[l.Owner], strandsOf(topics, l.Topic, []int32{int32(l.Lane)})...)
+	}
+	subscription := (&kmsg.ConsumerMemberMetadata{Topics: topics}).AppendTo(nil)
+	for _, w := range group.Workers {
+		members = append(members, kmsg.DescribeGroupsResponseGroupMember{
+			MemberID: strconv.FormatUint(w.ID, 10), ClientID: w.Name, ClientHost: w.Member,
+			ProtocolMetadata: subscription, MemberAssignment: encodeAssignment(topics, lanes[w.ID]),
+		})
+	}
+	return members
+}

@@ -26,7 +26,7 @@ func offer[Q kmsg.Request, R kmsg.Response](newest int16, handle func(call, cont
 var apis = map[kmsg.Key]api{
 	// These two have no handler, since begin answers them itself.
 	kmsg.ApiVersions: {newest: 3},
-	kmsg.Produce:     {newest: 12},
+	kmsg.Produce:     {newest: 9},
 
 	kmsg.SASLHandshake:          offer(1, call.saslHandshake),
 	kmsg.SASLAuthenticate:       offer(2, call.saslAuthenticate),
@@ -34,7 +34,7 @@ var apis = map[kmsg.Key]api{
 	kmsg.FindCoordinator:        offer(2, call.findCoordinator),
 	kmsg.InitProducerID:         offer(4, call.initProducerID),
 	kmsg.Fetch:                  offer(12, call.fetch),
-	kmsg.ListOffsets:            offer(7, call.listOffsets),
+	kmsg.ListOffsets:            offer(6, call.listOffsets),
 	kmsg.OffsetCommit:           offer(9, call.offsetCommit),
 	kmsg.OffsetFetch:            offer(9, call.offsetFetch),
 	kmsg.JoinGroup:              offer(5, call.joinGroup),
@@ -42,21 +42,13 @@ var apis = map[kmsg.Key]api{
 	kmsg.Heartbeat:              offer(3, call.heartbeat),
 	kmsg.LeaveGroup:             offer(3, call.leaveGroup),
 	kmsg.ConsumerGroupHeartbeat: offer(1, call.consumerGroupHeartbeat),
-	kmsg.ListGroups:             offer(5, call.listGroups),
-	kmsg.ConsumerGroupDescribe:  offer(1, call.consumerGroupDescribe),
-	kmsg.CreateTopics:           offer(7, call.createTopics),
-	kmsg.CreatePartitions:       offer(3, call.createPartitions),
+	kmsg.ListGroups:             offer(4, call.listGroups),
 	kmsg.DescribeGroups:         offer(5, call.describeGroups),
 	kmsg.DescribeCluster:        offer(0, call.describeCluster),
 	kmsg.DescribeConfigs:        offer(4, call.describeConfigs),
 	kmsg.DeleteGroups:           offer(2, call.deleteGroups),
 	kmsg.DescribeLogDirs:        offer(3, call.describeLogDirs),
 	kmsg.DescribeACLs:           offer(3, call.describeACLs),
-
-	kmsg.AddPartitionsToTxn: offerTxn(3, txnCall.addPartitionsToTxn),
-	kmsg.AddOffsetsToTxn:    offerTxn(4, txnCall.addOffsetsToTxn),
-	kmsg.TxnOffsetCommit:    offerTxn(5, txnCall.txnOffsetCommit),
-	kmsg.EndTxn:             offerTxn(5, txnCall.endTxn),
 
 	kmsg.DescribeClientQuotas:       offer(1, call.describeQuotas),
 	kmsg.ListPartitionReassignments: offer(0, call.listNone),
@@ -118,8 +110,6 @@ func apiVersions(version int16) kmsg.Response {
 	if version < 0 || version > apis[kmsg.ApiVersions].newest {
 		r.Version, r.ErrorCode = 0, kerr.UnsupportedVersion.Code
 	}
-	// This has clients that can do so take a new epoch for each transaction.
-	r.FinalizedFeaturesEpoch, r.FinalizedFeatures = 0, []kmsg.ApiVersionsResponseFinalizedFeature{{Name: "transaction.version", MinVersionLevel: 2, MaxVersionLevel: 2}}
 	for _, key := range slices.Sorted(maps.Keys(apis)) {
 		r.ApiKeys = append(r.ApiKeys, kmsg.ApiVersionsResponseApiKey{ApiKey: int16(key), MaxVersion: apis[key].newest})
 	}

@@ -85,7 +85,7 @@ func (c call) offsetFetch(ctx context.Context, q *kmsg.OffsetFetchRequest, r *km
 	for _, asked := range q.Groups {
 		if !seen[asked.Group] {
 			seen[asked.Group] = true
-			topics, err := txnCall{c}.stableOffsets(ctx, q, asked)
+			topics, err := c.committed(ctx, asked)
 			r.Groups = append(r.Groups, kmsg.OffsetFetchResponseGroup{Group: asked.Group, Topics: topics, ErrorCode: c.code(ofGroups, err)})
 		}
 	}
@@ -98,7 +98,7 @@ func (c call) offsetFetchOfOne(ctx context.Context, q *kmsg.OffsetFetchRequest, 
 	for _, t := range q.Topics {
 		asked.Topics = append(asked.Topics, kmsg.OffsetFetchRequestGroupTopic{Topic: t.Topic, Partitions: t.Partitions})
 	}
-	topics, err := txnCall{c}.stableOffsets(ctx, q, asked)
+	topics, err := c.committed(ctx, asked)
 	for _, t := range topics {
 		answers := kmsg.OffsetFetchResponseTopic{Topic: t.Topic}
 		for _, p := range t.Partitions {

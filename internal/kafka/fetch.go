@@ -181,7 +181,7 @@ func (c fetching) lanesOf(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.Fet
 	return lanes, failed
 }
 
-// reach says that a lane reaches at least an offset. No open transaction's record is stored, so all of it is stable.
+// reach says that a lane reaches at least an offset. There are no transactions, so all of it is stable.
 // A stale end is given as unknown. An error would do too, but kafka-go hands that to its program.
 func (w wanted) reach(end uint64) {
 	if !w.stale {

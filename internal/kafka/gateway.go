@@ -50,7 +50,6 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
-	"github.com/tallyway/tallylog/internal/kafka/coordinator"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -93,14 +92,13 @@ type Config struct {
 type Gateway struct {
 	Config
 	*shared
-	onlyWorks    bool // its certificate has the role worker, and not reader
-	catalog      *catalog
-	appender     *appender.Appender
-	consumers    *consumer.Registry
-	transactions *coordinator.Coordinator
-	senders      senders
-	starts       *lru.Cache[callerLane, uint64]  // the offsets that callers have last looked up, other than ends
-	untold       *lru.Cache[consumer.Key, error] // why their joins were refused
+	onlyWorks bool // its certificate has the role worker, and not reader
+	catalog   *catalog
+	appender  *appender.Appender
+	consumers *consumer.Registry
+	senders   senders
+	starts    *lru.Cache[callerLane, uint64]  // the offsets that callers have last looked up, other than ends
+	untold    *lru.Cache[consumer.Key, error] // why their joins were refused
 }
 
 // shared is what the Gateways of one listener have in common.
@@ -115,9 +113,9 @@ type shared struct {
 	accepted   atomic.Uint64         // connections
 	voted      sync.Map              // for the catalogs
 
-	requestMemory, heldMemory, transactionMemory *budget
-	connections, producing, decoding             *semaphore.Weighted
-	warnings                                     *rate.Limiter
+	requestMemory, heldMemory        *budget
+	connections, producing, decoding *semaphore.Weighted
+	warnings                         *rate.Limiter
 }
 
 func (s *shared) add(user string, config Config) *Gateway {
@@ -126,7 +124,6 @@ func (s *shared) add(user string, config Config) *Gateway {
 	g.untold, _ = lru.New[consumer.Key, error](maxUntold)
 	g.senders.last = map[int64]sender{}
 	g.appender = appender.New(config.Clients, g.catalog.accepted)
-	g.transactions = newCoordinator(g, user)
 	roles := blocking.Of(config.Clients.Any()).Core.Credential.Peer.Roles
 	g.onlyWorks = roles.Has(identity.Worker) && !roles.Has(identity.Reader)
 	s.asUser[user] = g
@@ -139,7 +136,7 @@ func New(config Config) (*Gateway, error) {
 		asUser: map[string]*Gateway{}, lobby: transport.NewLobby(), backlogs: newBacklogRoom(), started: time.Now(),
 		connections: semaphore.NewWeighted(maxConnections), requestMemory: newBudget(maxRequestMemory), heldMemory: newBudget(maxRequestMemory),
 		producing: semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
-		transactionMemory: newBudget(maxTransactionMemory), warnings: rate.NewLimiter(1, 10),
+		warnings: rate.NewLimiter(1, 10),
 	}
 	g := s.add("", config)
 	for name, user := range g.Users {
@@ -186,7 +183,6 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 
 	for _, g := range g.asUser {
 		upkeep.Go(g.appender.Close)
-		upkeep.Go(g.transactions.Close)
 		upkeep.Go(g.consumers.Close)
 	}
 	upkeep.Wait()

@@ -124,6 +124,18 @@ func TestAClientCAThatWasJoinedWithItsMarkIsTrusted(t *testing.T) {
 	must(0, r.franz(kgo.DialTLSConfig(&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{client}})).Ping(t.Context()))(t)
 }
 
+func TestTransactionsAreRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{})
+	if _, _, err := r.franz(kgo.TransactionalID("t")).ProducerID(t.Context()); !errors.Is(err, kerr.TransactionalIDAuthorizationFailed) {
+		t.Errorf("the error is %v", err)
+	}
+	request := produceRequest(7, 0, 0, "a")
+	request.TransactionID = new("t")
+	wantCode(t, ask[*kmsg.ProduceResponse](r.dial("p"), request).Topics[0].Partitions[0].ErrorCode, kerr.TransactionalIDAuthorizationFailed)
+	r.wantStored()
+}
+
 // everyRequest yields each kind of request in each version, with one item in each list.
 func everyRequest(yield func(kmsg.Request) bool) {
 	for key := range int16(kmsg.MaxKey + 1) {

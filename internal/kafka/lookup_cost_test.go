@@ -52,11 +52,9 @@ func TestAnEventThatIsDatedFarAheadCostsALookUpOnlyItsOwnBlock(t *testing.T) {
 		since := time.Now()
 		r.spread(2, 1, 0)
 		w := r.dial("c")
-		for _, millis := range []int64{since.UnixMilli(), -3} {
-			for lane := range int32(2) {
-				if got := w.listOffset(lane, millis).Offset; got != older {
-					t.Errorf("in lane %d, at %d, it found offset %d", lane, millis, got)
-				}
+		for lane := range int32(2) {
+			if got := w.listOffset(lane, since.UnixMilli()).Offset; got != older {
+				t.Errorf("in lane %d it found offset %d", lane, got)
 			}
 		}
 		if read := r.eventsRead(); read > older { // sources send some way past the end of a read
@@ -88,9 +86,6 @@ func TestLookUpsAreExactWhateverProducersClocksSay(t *testing.T) {
 				if got := w.listOffset(int32(lane), millis).Offset; got != int64(want) {
 					t.Errorf("lane %d at %d: got offset %d, want %d", lane, millis, got, want)
 				}
-			}
-			if got := w.listOffset(int32(lane), -3); got.Timestamp != slices.Max(all) || got.Offset != int64(slices.Index(all, got.Timestamp)) {
-				t.Errorf("the latest of lane %d is not %+v", lane, got)
 			}
 		}
 	})

@@ -18,6 +18,8 @@ import (
 // nodeID is the gateway's, as the only broker.
 const nodeID = 0
 
+var errTransactions = fmt.Errorf("this Tallylog gateway has no transactions, so leave transactional.id unset: %w", kerr.TransactionalIDAuthorizationFailed)
+
 func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.MetadataResponse) error {
 	r.Brokers = []kmsg.MetadataResponseBroker{{NodeID: nodeID, Host: c.self.host, Port: c.self.port}}
 	r.ControllerID, r.AuthorizedOperations = nodeID, mayDescribe
@@ -105,11 +107,8 @@ func (g *Gateway) mayRead(topics ...string) error {
 }
 
 func (c call) findCoordinator(ctx context.Context, q *kmsg.FindCoordinatorRequest, r *kmsg.FindCoordinatorResponse) error {
-	const ofTransactions = 1
-	if r.NodeID, r.Host, r.Port = nodeID, c.self.host, c.self.port; q.CoordinatorType == ofTransactions {
-		return nil
-	} else if q.CoordinatorType != 0 {
-		return fmt.Errorf("only groups and transactions have coordinators: %w", kerr.InvalidRequest)
+	if q.CoordinatorType != 0 {
+		return errTransactions
 	}
 	// Of a classic consumer's requests, only this one's answer has room for a reason. In an outage, the join gives the refusal.
 	if err := c.untoldReason(q.CoordinatorKey); err != nil {
@@ -120,5 +119,6 @@ func (c call) findCoordinator(ctx context.Context, q *kmsg.FindCoordinatorReques
 	if _, err := c.catalog.group(ctx, q.CoordinatorKey); errors.Is(err, tallylog.ErrNotFound) && c.UnknownGroups == Refuse {
 		return err
 	}
+	r.NodeID, r.Host, r.Port = nodeID, c.self.host, c.self.port
 	return nil
 }

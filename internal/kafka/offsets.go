@@ -20,7 +20,6 @@ import (
 const (
 	latest   = -1
 	earliest = -2
-	greatest = -3 // the record with the latest timestamp
 )
 
 type topicTime struct {
@@ -45,8 +44,8 @@ func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *km
 			answers[i].Default()
 			t, err := c.catalog.lane(ctx, asked.Topic, p.Partition)
 			at := topicTime{t, p.Timestamp}
-			if err == nil && (at.millis < greatest || wanted[at] == nil && len(wanted) == maxTimes) {
-				err = fmt.Errorf("a request may name %d times, none below %d: %w", maxTimes, greatest, kerr.InvalidRequest)
+			if err == nil && (at.millis < earliest || wanted[at] == nil && len(wanted) == maxTimes) {
+				err = fmt.Errorf("a request may name %d times, none below %d: %w", maxTimes, earliest, kerr.InvalidRequest)
 			}
 			if answers[i].Partition, answers[i].ErrorCode = p.Partition, c.code(ofTopics, err); err == nil {
 				wanted[at] = append(wanted[at], &answers[i])
@@ -85,7 +84,7 @@ func (c call) hearFromOpener(topic string, lane int32) {
 }
 
 func (c call) findOffsets(ctx context.Context, at topicTime, answers offsetAnswers) error {
-	if at.millis >= 0 || at.millis == greatest {
+	if at.millis >= 0 {
 		return c.findRecords(ctx, at, answers)
 	}
 	var lanes []uint32
@@ -108,8 +107,8 @@ func (c call) findOffsets(ctx context.Context, at topicTime, answers offsetAnswe
 }
 
 // findRecords gives the offset and timestamp of each lane's first record that is stamped at or
-// after a time, or the latest. A lane with none keeps -1 for both, which clients take for null.
-func (c call) findRecords(ctx context.Context, at topicTime, answers offsetAnswers) (err error) {
+// after a time. A lane with none keeps -1 for both, which clients take for null.
+func (c call) findRecords(ctx context.Context, at topicTime, answers offsetAnswers) error {
 	var lanes []int
 	for _, a := range answers {
 		lanes = append(lanes, int(a.Partition))
@@ -117,12 +116,7 @@ func (c call) findRecords(ctx context.Context, at topicTime, answers offsetAnswe
 	t := stamps.Topic{Client: c.Clients.Next(), Name: at.topic.name, Index: &at.topic.stamps, Ranges: func(ctx context.Context) ([]tallylog.LaneRange, error) {
 		return at.topic.ranges.since(ctx, time.Now())
 	}}
-	var found map[int]stamps.Found
-	if at.millis == greatest {
-		found, err = t.Greatest(ctx, lanes)
-	} else {
-		found, err = t.First(ctx, lanes, at.millis)
-	}
+	found, err := t.First(ctx, lanes, at.millis)
 	if errors.Is(err, stamps.ErrLost) {
 		return fmt.Errorf("%w: name an offset instead, which 'tallylog consume --since TIME --json' finds by when events were appended: %w", err, unreadable)
 	}

@@ -1,16 +1,13 @@
 package kafka_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -288,39 +285,5 @@ func TestANumberedBatchIsStoredThoughItsClientHangsUpFirst(t *testing.T) {
 			t.Fatalf("%d records are stored", stored)
 		}
 		wantOffset(t, r.dialWith("librdkafka", "2.0.2").produce(id, 0, 0, "a"), 0)
-	})
-}
-
-func TestAFrameworkThatMakesSureOfItsTopicsIsToldWhatToRun(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		admin := kadm.NewClient(newRig(t, tallytest.Config{Lanes: 4}, quietly).franz())
-		made := must(admin.CreateTopics(t.Context(), 6, 3, nil, topic, "refunds"))(t)
-		if !errors.Is(made[topic].Err, kerr.TopicAlreadyExists) || !errors.Is(made["refunds"].Err, kerr.PolicyViolation) ||
-			!strings.Contains(made["refunds"].ErrMessage, "tallylog topic create refunds --lanes 6") {
-			t.Errorf("it is told %+v", made)
-		}
-		if split := must(admin.UpdatePartitions(t.Context(), 8, topic))(t)[topic]; !errors.Is(split.Err, kerr.PolicyViolation) ||
-			!strings.Contains(split.ErrMessage, "split "+topic+" --lanes 8") {
-			t.Errorf("of more partitions it is told %+v", split)
-		}
-	})
-}
-
-func TestGroupsAreListedByTypeAndDescribedInTheNewerForm(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		w := r.join("c", group).wire
-		for kind, want := range map[string]int{"Consumer": 1, "share": 0} {
-			listed := ask[*kmsg.ListGroupsResponse](w, &kmsg.ListGroupsRequest{Version: 5, TypesFilter: []string{kind}})
-			if wantCode(t, listed.ErrorCode, nil); len(listed.Groups) != want {
-				t.Errorf("of type %s there are %+v", kind, listed.Groups)
-			}
-		}
-		described := ask[*kmsg.ConsumerGroupDescribeResponse](w, &kmsg.ConsumerGroupDescribeRequest{Groups: []string{group, "unknown"}}).Groups
-		wantCode(t, described[0].ErrorCode, nil)
-		wantCode(t, described[1].ErrorCode, kerr.GroupIDNotFound)
-		if m := described[0].Members; len(m) != 1 || m[0].ClientID != "c" || !slices.Equal(m[0].Assignment.TopicPartitions[0].Partitions, []int32{0}) {
-			t.Errorf("its members are %+v", m)
-		}
 	})
 }

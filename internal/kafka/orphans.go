@@ -34,7 +34,7 @@ func (c *conn) lifeOf(q *kmsg.ProduceRequest) context.Context {
 			}
 		}
 	}
-	if q.TransactionID != nil || !n.Numbered() {
+	if !n.Numbered() {
 		return c.link
 	}
 	s, heard := &c.senders, c.Clients.LastHeard()

@@ -35,7 +35,7 @@ const (
 
 func (c call) initProducerID(ctx context.Context, q *kmsg.InitProducerIDRequest, r *kmsg.InitProducerIDResponse) error {
 	if q.TransactionalID != nil {
-		return txnCall{c}.initTransactions(ctx, q, r)
+		return errTransactions
 	}
 	if q.ProducerID > 0 && q.ProducerEpoch >= 0 && q.ProducerEpoch < math.MaxInt16 {
 		// Under a new id, the records that it sends again would not be known for its own.
@@ -65,10 +65,6 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 			}
 			return nil
 		}, nil
-	}
-	if q.TransactionID != nil {
-		response := txnCall{c}.produceInTransaction(q)
-		return func(context.Context) kmsg.Response { return response }, nil
 	}
 	c.spacing.begin()
 	began := time.Now()
@@ -194,7 +190,9 @@ func (c call) holdEvents(ctx context.Context, q *kmsg.ProduceRequest, topics [][
 
 func checkProduce(q *kmsg.ProduceRequest) error {
 	switch {
-	case q.Acks < -1 || q.Acks > 1, q.Acks == 0 && q.TransactionID != nil:
+	case q.TransactionID != nil:
+		return errTransactions
+	case q.Acks < -1 || q.Acks > 1:
 		return kerr.InvalidRequiredAcks
 	}
 	return checkOffered(q)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/kafka/txn"
 )
 
 // translation gives Kafka's errors for one family of requests. Trouble with the cluster
@@ -57,7 +56,7 @@ func (c call) code(t translation, err error) int16 {
 	}
 	kafka := t.of(err)
 	c.metrics.refusals.WithLabelValues(kafka.Message).Inc()
-	if kafka != kerr.RebalanceInProgress && kafka != kerr.StaleMemberEpoch && kafka != kerr.UnknownMemberID && !errors.Is(err, txn.ErrAskAgain) && !errors.Is(err, txn.ErrLeftBehind) && c.link.Err() == nil {
+	if kafka != kerr.RebalanceInProgress && kafka != kerr.StaleMemberEpoch && kafka != kerr.UnknownMemberID && c.link.Err() == nil {
 		c.warn("refused a request", "client", c.clientID, "from", c.origin, "as", kafka.Message, "error", err)
 	}
 	return kafka.Code

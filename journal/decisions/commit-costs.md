@@ -35,7 +35,7 @@ One of the f+1 is honest, so it sent those events to that session, and saw the w
 | Claims are replayed after a recovery | Reports are signed in their era, but kept claims must be dropped at its cut |
 | A voter leaves, or its key is replaced | Its kept claims must go, or it and f liars would make f+1 |
 | A store is the source | It sends each claim to its voter, which is three frames more |
-| Results, Kafka's transactions, releases, and clusters under the sixth rules | They keep the present path |
+| Results, releases, and clusters under the sixth rules | They keep the present path |
 
 Groups of several topics need nothing more, since a range names a strand.
 

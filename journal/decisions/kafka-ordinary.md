@@ -57,7 +57,6 @@ With 64 slow consumers of 512 lanes each, the live heap had passed 2.4 GiB at `0
 - **`fetch.min.bytes`** is honoured, which took 59 fetches a second to 2, and 1,375 KB/s to 136 for 50 KB/s of values. An answer leaves early if a lane can hold no more or the portion is full, since waiting would then only slow a backlog. Nothing counts as sent while it is held.
 - **A fetch session** belongs to its connection. Clients begin another when theirs is unknown, so the gateway needs no cache.
 - **A static member** ends its predecessor at the same gateway, which is then told `FENCED_INSTANCE_ID`. Told to join again, the two would take turns. The seventh rules' judge of stalls had already begun to free such lanes, but only after deadlines.
-- **Every group has the type `consumer`,** which in Kafka too is the kind that both protocols may join. To go by its members would give each gateway another answer.
 - [A numbered batch outlives its connection](../bugs/kafka/kcat-after-outage.md).
 
 All guesses about libraries are in one table, in package `quirks`. Fetching has a type of its own, but no package, since it shares the catalog with every other request.

@@ -1,5 +1,7 @@
 # Kafka's transactions
 
+**Not released.** Kafka's transactions were taken out before any release had them. Their code is in the commit "Keep the unreleased work that followed the seventh release".
+
 ## The problem
 
 A Python program that read, wrote and committed through the gateway doubled 4,000 and 5,909 of 100,020 results through five kills. Only Go's `Emit` and `consume --exec` had each result once, and most of a bank's services are Java.

@@ -1,5 +1,7 @@
 # Kafka's transactions, judged from what clients were told
 
+**Not released.** Kafka's transactions were taken out before any release had them. Their code is in the commit "Keep the unreleased work that followed the seventh release".
+
 Someone who did not write [transactions](kafka-transactions.md) checked them with a recorder and a checker of their own.
 
 ## The method

@@ -22,8 +22,8 @@ func (p *Producer) AddRuns(runs *batch.Trailer, events []lane.Fields) (Ticket, <
 }
 
 // AddCommit is Add for a worker's results, which go in a batch of their own with its encoded wire.SignedRequest.
-func (p *Producer) AddCommit(cursor, commit []byte, events []lane.Fields) (Ticket, <-chan struct{}, error) {
-	return p.buffer.add(cursor, &batch.Trailer{Commit: commit}, events)
+func (p *Producer) AddCommit(commit []byte, events []lane.Fields) (Ticket, <-chan struct{}, error) {
+	return p.buffer.add(nil, &batch.Trailer{Commit: commit}, events)
 }
 
 // Commit returns what the group said of the ticket's commit, if anything. Call it only once Done has closed.

@@ -39,7 +39,6 @@ type Lane struct {
 	trouble, troubleKnown  string
 	uncommitted            measure.Cohort // the events from committed up to done
 
-	pledged     bool   // a Pledge has it
 	released    bool   // by the user
 	releasing   bool   // a commit that releases it is on its way, or was accepted
 	releaseSent bool   // one has been submitted, so the group may have acted on it
@@ -93,7 +92,7 @@ func (l *Lane) Ready() (cost, share uint64) { return l.session.fetcher.Ready(l.s
 // Rewind starts the lane again at Next, and reports whether it could. It cannot until all
 // before that is committed, since the sources' receipts go with the old subscriptions.
 func (l *Lane) Rewind() bool {
-	if l.advanced() || l.pledged {
+	if l.advanced() {
 		l.Hurry()
 		return false
 	}
@@ -201,23 +200,22 @@ func (l *Lane) entry() *wire.LaneCommit {
 	if !l.released { // the group forgets it when the lane moves
 		c.Trouble = l.trouble
 	}
+	// Events with one reason share an entry, since a writer can make unreadable ones far faster than commits could list them.
 	for _, r := range l.rejections {
-		if listRejection(c, r); len(c.Rejections) > group.MaxRejections {
+		n := len(c.Rejections)
+		if n > 0 && c.Rejections[n-1].Reason == r.Reason && c.Rejections[n-1].Add(r.Offset) {
+			continue
+		}
+		if n == group.MaxRejections {
 			cut(c, r.Offset)
 			break
 		}
+		c.Rejections = append(c.Rejections, &wire.Rejection{Offset: r.Offset, Reason: r.Reason})
 	}
 	if c.Offset > l.taken {
 		cut(c, l.taken)
 	}
 	return c
-}
-
-// listRejection has events with one reason share an entry, since a writer can make unreadable ones far faster than commits could list them.
-func listRejection(c *wire.LaneCommit, r Rejection) {
-	if n := len(c.Rejections); n == 0 || c.Rejections[n-1].Reason != r.Reason || !c.Rejections[n-1].Add(r.Offset) {
-		c.Rejections = append(c.Rejections, &wire.Rejection{Offset: r.Offset, Reason: r.Reason})
-	}
 }
 
 // cut leaves all from an offset on, and any release, to a later commit.

@@ -68,27 +68,17 @@ func (o *outlet) wake() {
 
 // send calls done with the outcome. If that is unknown, the commit counts as not accepted, and the next one finds out.
 func (o *outlet) send(commit *wire.Commit, emission *wire.Emission, events []lane.Fields, done func(*wire.GroupResult, error)) {
-	o.done = done
-	signed, err := o.holder.signFor(o.producer.Session(), commit, emission)
+	c := o.holder.Client
+	o.done, emission.Session = done, uint64(o.producer.Session())
+	commit.Emission = wire.Encode(emission)
+	// With no date, it can never be ordered by itself.
+	request, err := c.Credential.SignRequest(c.Trust.Cluster().In(c.SigningEra()), groupRequest(&wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}}))
 	if err == nil {
-		o.ticket, _, err = o.producer.AddCommit(nil, signed, events) // an empty buffer has room
+		o.ticket, _, err = o.producer.AddCommit(wire.Encode(request.Signed), events) // an empty buffer has room
 	}
 	if err != nil {
 		o.resolve(nil, err)
 	}
-}
-
-// signFor returns a commit that counts only in a batch of one session.
-func (h *Holder) signFor(session wire.SessionID, commit *wire.Commit, emission *wire.Emission) ([]byte, error) {
-	c := h.Client
-	emission.Session = uint64(session)
-	commit.Emission = wire.Encode(emission)
-	// With no date, it can never be ordered by itself.
-	request, err := c.Credential.SignRequest(c.Trust.Cluster().In(c.SigningEra()), groupRequest(&wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}}))
-	if err != nil {
-		return nil, err
-	}
-	return wire.Encode(request.Signed), nil
 }
 
 func (o *outlet) resolve(result *wire.GroupResult, err error) {

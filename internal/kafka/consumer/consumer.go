@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
-	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 const (
@@ -28,7 +27,6 @@ type Consumer struct {
 	registry   *Registry
 	bell       bell
 	stopWorker func()
-	conn       *blocking.Conn // its worker's, once it has a holder
 
 	mu           sync.Mutex
 	state        *groups.Consumer
@@ -42,7 +40,6 @@ type Consumer struct {
 	waiting      int // requests, behind which its heartbeats may be queued
 	singles      int // commits of one event that left others waiting, since the last of more
 	left         bool
-	transacts    bool // a transaction has had its offsets
 }
 
 // work runs the worker until ctx ends.
@@ -60,7 +57,7 @@ func (c *Consumer) work(ctx context.Context, client *tallylog.Client) {
 	}
 	c.mu.Lock()
 	if c.refusal = err; err == nil {
-		c.holder, c.conn = holder, blocking.Of(client)
+		c.holder = holder
 	}
 	c.mu.Unlock()
 	if c.follow(); err == nil {
@@ -106,7 +103,6 @@ func (c *Consumer) Do(event func(state *groups.Consumer, now time.Time)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	event(c.state, time.Now())
-	c.state.NoteUpsets(time.Now())
 	for _, number := range c.state.Releases() {
 		c.held[number].Release()
 	}
@@ -226,9 +222,6 @@ type Commit struct {
 func (c *Consumer) Commit(generation, number int32, offset uint64, allowSkips bool) (*Commit, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if l := c.held[number]; c.transacts && l != nil && offset > l.Committed() {
-		return nil, errTransacts
-	}
 	order, err := c.state.Commit(time.Now(), generation, number, offset, allowSkips)
 	switch {
 	case errors.Is(err, groups.ErrNotOwner), errors.Is(err, groups.ErrSentBack):

@@ -83,7 +83,6 @@ type Registry struct {
 	memory  *tallylog.HolderMemory
 	workers sync.WaitGroup
 	joining sync.Mutex
-	staked  sync.Map // a staker for each stakedLane
 
 	mu        sync.RWMutex
 	consumers map[Key]*Consumer

@@ -23,7 +23,6 @@ import (
 // Consumer is one member of a Kafka group.
 type Consumer struct {
 	life
-	upsets     upsets
 	topics     int
 	lanes      map[int32]*lane // all that its worker has held, or its client has claimed
 	generation int32

@@ -86,6 +86,5 @@ func (c *Consumer) Sent(connection uint64, number int32, from, to uint64) {
 	l.lines = slices.DeleteFunc(l.lines, func(one line) bool { return one.connection == connection || one.next <= l.Committed })
 	l.lines = append(slices.Delete(l.lines, 0, max(len(l.lines)+1-maxLines, 0)), line{connection, next})
 	l.sent.add(from, to)
-	c.upsets.wentBack = c.upsets.wentBack || from < min(to, l.Committed)
 	l.opened, l.fetched, l.reached = true, true, max(l.reached, to)
 }

@@ -38,8 +38,6 @@ const (
 	HidesJoinErrors
 	// HeartbeatsExpire hangs up if a heartbeat of KIP-848 takes longer than the interval between them.
 	HeartbeatsExpire
-	// KeepsDeadEpoch takes no new epoch when AddOffsetsToTxn is refused, or when an abort leaves its sequences in doubt. It does when an abort is refused.
-	KeepsDeadEpoch
 	// ConsumersLookUp has even its consumers ask for a lane's offsets before they fetch it.
 	ConsumersLookUp
 )
@@ -53,7 +51,7 @@ var libraries = []struct {
 }{
 	{hasDefaultID, SharedID},
 	{mayBeKafkaJS, RebuildsBatches | HidesCommitErrors | ReadsOnlyInGroups},
-	{isLibrdkafka, RenumbersInNewEpoch | HidesJoinErrors | HeartbeatsExpire | KeepsDeadEpoch},
+	{isLibrdkafka, RenumbersInNewEpoch | HidesJoinErrors | HeartbeatsExpire},
 	{mayBeSarama, ConsumersLookUp},
 	{mayBeOlderSarama, RenumbersAtRedial},
 }

@@ -34,10 +34,9 @@ const (
 	crcEnd    = 21
 	headBytes = 61
 
-	magic          = 2
-	codecMask      = 0x07
-	transactionBit = 0x10
-	markerBit      = 0x20
+	magic           = 2
+	codecMask       = 0x07
+	transactionMask = 0x30 // part of a transaction, or its marker
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -76,13 +75,11 @@ type Decoder struct {
 	Budget int
 	// Skip, if set, is told of each record that no event can hold, and the rest of its batch is kept.
 	Skip func(error)
-	// Transactional says that the request names a transaction, as then each batch must be part of one.
-	Transactional bool
 }
 
 // Decode reads exactly one batch. Its events have no lane, and may alias raw.
 func (d *Decoder) Decode(raw []byte) ([]lane.Fields, error) {
-	head, err := d.decodeHead(raw)
+	head, err := decodeHead(raw)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +124,7 @@ var (
 	errTooLarge  = fmt.Errorf("a batch may have %d records and headers, and %d bytes once decompressed, if its request has room for them: %w", maxItems, MaxBytes, kerr.MessageTooLarge)
 )
 
-func (d *Decoder) decodeHead(raw []byte) (head kmsg.RecordBatch, err error) {
+func decodeHead(raw []byte) (head kmsg.RecordBatch, err error) {
 	switch {
 	case len(raw) > magicAt && raw[magicAt] != magic:
 		err = fmt.Errorf("only the record format of Kafka 0.11 and later is accepted: %w", kerr.UnsupportedForMessageFormat)
@@ -135,8 +132,8 @@ func (d *Decoder) decodeHead(raw []byte) (head kmsg.RecordBatch, err error) {
 		err = errMalformed
 	case uint32(head.CRC) != crc32.Checksum(raw[crcEnd:], castagnoli):
 		err = fmt.Errorf("the batch's checksum is wrong: %w", kerr.CorruptMessage)
-	case head.Attributes&markerBit != 0, (head.Attributes&transactionBit != 0) != d.Transactional:
-		err = fmt.Errorf("the batch is a transaction's marker, or only one of it and its request is transactional: %w", kerr.InvalidTxnState)
+	case head.Attributes&transactionMask != 0:
+		err = fmt.Errorf("transactions are not supported: %w", kerr.InvalidTxnState)
 	}
 	return head, err
 }

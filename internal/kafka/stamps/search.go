@@ -37,8 +37,6 @@ type Found struct{ Offset, Millis int64 }
 type search struct {
 	Topic
 	hunts map[int]*hunt
-	// greatest has a hunt go on after each find, for a later timestamp.
-	greatest bool
 }
 
 // hunt is the search of one lane.
@@ -56,32 +54,7 @@ type hunt struct {
 // A lost event may have had any timestamp, so none is passed. It is the answer if it comes just before that record
 // or ends the lane, and otherwise the search fails.
 func (t Topic) First(ctx context.Context, lanes []int, millis int64) (map[int]Found, error) {
-	return t.find(ctx, lanes, func(s *search) error {
-		for _, h := range s.hunts {
-			h.millis = millis
-		}
-		return s.narrow(ctx, millis, onTime(millis))
-	})
-}
-
-// Greatest returns the first kept record of some lanes that has the lane's latest timestamp. It fails if one has a lost event.
-func (t Topic) Greatest(ctx context.Context, lanes []int) (map[int]Found, error) {
-	return t.find(ctx, lanes, func(s *search) error {
-		s.greatest = true
-		if err := s.findTails(ctx); err != nil {
-			return err
-		}
-		earliest := int64(math.MaxInt64)
-		for _, h := range s.hunts {
-			earliest = min(earliest, h.millis)
-		}
-		return s.narrow(ctx, earliest, math.MaxInt64)
-	})
-}
-
-// find starts again if retention overtakes it.
-func (t Topic) find(ctx context.Context, lanes []int, prepare func(*search) error) (map[int]Found, error) {
-	for {
+	for { // again if retention overtakes it
 		kept, err := t.kept(ctx, lanes)
 		if err != nil {
 			return nil, err
@@ -90,13 +63,13 @@ func (t Topic) find(ctx context.Context, lanes []int, prepare func(*search) erro
 		s, found := &search{Topic: t, hunts: map[int]*hunt{}}, map[int]Found{}
 		for lane, all := range kept {
 			if all.from < all.to {
-				s.hunts[lane] = &hunt{kept: all, next: all.from}
+				s.hunts[lane] = &hunt{kept: all, millis: millis, next: all.from}
 			}
 		}
 		if len(s.hunts) == 0 {
 			return found, nil
 		}
-		if err = prepare(s); err == nil {
+		if err = s.narrow(ctx, millis); err == nil {
 			err = s.run(ctx)
 		}
 		if errors.Is(err, tallylog.ErrTrimmed) {
@@ -161,32 +134,10 @@ func (s *search) read(ctx context.Context, spanOf func(int, *hunt) span, see fun
 	return true, nil
 }
 
-// findTails has each hunt start from its lane's last timestamp, and look as far back as an event with no lead could match that.
-func (s *search) findTails(ctx context.Context) (err error) {
-	for back, more := uint64(1), true; more && err == nil; back *= 4 {
-		more, err = s.read(ctx, func(_ int, h *hunt) span {
-			if h.within != nil {
-				return span{}
-			}
-			from := h.kept.to - min(back, h.kept.to-h.kept.from)
-			return span{from, from + 1}
-		}, func(h *hunt, r *tallylog.Record) error {
-			if back == 1 {
-				h.millis = r.Timestamp.UnixMilli()
-			}
-			if r.Offset == h.kept.from || r.Appended.UnixNano() < onTime(h.millis) {
-				h.within = []span{{r.Offset, h.kept.to}}
-			}
-			return nil
-		})
-	}
-	return err
-}
-
 func (s *search) run(ctx context.Context) (err error) {
 	for width, more := uint64(firstWidth), true; more && err == nil; width = min(widening*width, maxWidth) {
 		more, err = s.read(ctx, func(lane int, h *hunt) span {
-			if s.isOver(h) {
+			if h.isOver() {
 				return span{}
 			}
 			for from := uint64(math.MaxUint64); from != h.next && !h.amidLost; {
@@ -198,13 +149,13 @@ func (s *search) run(ctx context.Context) (err error) {
 			if width >= stretchEvents {
 				s.Index.see(r)
 			}
-			return s.judge(h, r)
+			return h.judge(r)
 		})
 	}
 	return err
 }
 
-func (s *search) isOver(h *hunt) bool { return h.found != nil && !h.amidLost && !s.greatest }
+func (h *hunt) isOver() bool { return h.found != nil && !h.amidLost }
 
 // enter returns the first offset from the next on that the hunt must look at, or else the lane's end.
 func (h *hunt) enter() uint64 {
@@ -217,19 +168,17 @@ func (h *hunt) enter() uint64 {
 	return first
 }
 
-func (s *search) judge(h *hunt, r *tallylog.Record) error {
+func (h *hunt) judge(r *tallylog.Record) error {
 	lost, millis := errors.Is(r.Err, tallylog.ErrLost), r.Timestamp.UnixMilli()
 	switch h.next = r.Offset + 1; {
-	case s.isOver(h):
-	case lost && s.greatest:
-		return fmt.Errorf("offset %d of lane %d %w", r.Offset, r.Lane, ErrLost)
+	case h.isOver():
 	case lost && !h.amidLost:
 		h.found, h.amidLost = &Found{int64(r.Offset), h.millis}, true
 	case lost:
 	case millis >= h.millis && h.amidLost:
 		h.amidLost = false
 	case millis >= h.millis:
-		h.found, h.millis = &Found{int64(r.Offset), millis}, millis+1
+		h.found = &Found{int64(r.Offset), millis}
 	case h.amidLost:
 		return fmt.Errorf("offset %d of lane %d %w", h.found.Offset, r.Lane, ErrLost)
 	}

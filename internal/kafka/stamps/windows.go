@@ -42,8 +42,8 @@ func windowsOf(leads []*wire.Lead, stamp int64) (windows []window) {
 }
 
 // narrow confines each lane's hunt to the events that its topic's leads allow to be stamped at or after a time,
-// and to those appended from another on. A lane with lost events is left whole, since they may have no date.
-func (s *search) narrow(ctx context.Context, millis, appended int64) error {
+// and to those appended from then on. A lane with lost events is left whole, since they may have no date.
+func (s *search) narrow(ctx context.Context, millis int64) error {
 	conn := blocking.Of(s.Client)
 	now, err := conn.BlockTime(ctx) // before the leads, which then tell of any step back
 	if err != nil {
@@ -54,7 +54,7 @@ func (s *search) narrow(ctx context.Context, millis, appended int64) error {
 	if err != nil {
 		return err
 	}
-	windows := append(windowsOf(described.GetTopic().GetLeads(), nanosOf(millis)), window{appended, math.MaxInt64})
+	windows := append(windowsOf(described.GetTopic().GetLeads(), nanosOf(millis)), window{onTime(millis), math.MaxInt64})
 	cuts, err := s.cuts(ctx, windows, now.UnixNano())
 	if err != nil {
 		return err

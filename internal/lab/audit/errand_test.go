@@ -61,7 +61,7 @@ func newErrandStory(o Operation) *story {
 		for _, name := range []string{"halt", "still halted"} {
 			s.add(name, Entry{Kind: Halted, Lanes: []int{0}, Group: &tallylog.GroupInfo{Lanes: []tallylog.GroupLane{{Paused: true}}}})
 		}
-	case Results, Transact:
+	case Results:
 		s.add("results", Entry{Kind: Emitted, Events: []Event{{0, 0, 12}, {0, 1, 11}, {0, 2, 13}}})
 		c := s.entries["history"].Ledger[1]
 		s.add("trace", Entry{Kind: Traced, Events: []Event{{0, 1, 11}}, Inputs: &tallylog.ProvenInputs{Worker: c.Worker, Lane: c.Lane, From: c.From, To: c.To}})
@@ -170,11 +170,6 @@ func TestEachErrandsCheckPassesASoundRecordAndFailsOnADoctoredOne(t *testing.T) 
 		"paused-lanes-stand": {
 			"one is committed": func(r record) { r["still halted"].Group.Lanes[0].Committed = 1 },
 			"one has an owner": func(r record) { r["halt"].Group.Lanes[0].Owner = 1 },
-		},
-		"transactions-are-whole": {
-			"an aborted record is stored": func(r record) { r["results"].Events = append(r["results"].Events, Event{1, 0, 99}) },
-			"one is torn":                 func(r record) { r["results"].Events = r["results"].Events[1:] },
-			"one is doubled":              func(r record) { r["results"].Events = append(r["results"].Events, Event{1, 0, 13}) },
 		},
 		"results-come-once": {
 			"one is doubled":               func(r record) { r["results"].Events = append(r["results"].Events, Event{1, 0, 13}) },

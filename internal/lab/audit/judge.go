@@ -101,7 +101,6 @@ var errandChecks = []struct {
 	{"only-the-lost-is-skipped", allOf((*judge).asExpected, (*judge).appendsHold, (*judge).fetchedIsStored), Rot},
 	{"spools-are-only-caches", allOf((*judge).asExpected, (*judge).appendsHold, (*judge).commitWasHandled), Spools},
 	{"topics-keep-one-order", (*judge).topicsKeepOneOrder, Matching},
-	{"transactions-are-whole", allOf((*judge).resultsComeOnce, (*judge).asExpected), Transact},
 	{"lost-proofs-lapse", (*judge).asExpected, Loss},
 }
 

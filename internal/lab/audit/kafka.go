@@ -56,24 +56,19 @@ func (r *run) useKafka(ctx context.Context) (err error) {
 	if err := errors.Join(err, await(ctx, "every Kafka record's answer", func(context.Context) bool { return clients[0].BufferedProduceRecords() == 0 })); err != nil {
 		return err
 	}
-	if err := r.awaitCaughtUp(ctx, kafkaName); err != nil {
+	var first *tallylog.GroupInfo
+	if err := await(ctx, "the Kafka consumers to catch up", func(ctx context.Context) bool {
+		group, err := r.client.DescribeGroup(ctx, kafkaName)
+		if first == nil {
+			first = group
+		}
+		return err == nil && reached(group, first)
+	}); err != nil {
 		return err
 	}
 	ledger, err := gather(ctx, r.client.Ledger, tallylog.HistoryFilter{Group: kafkaName})
 	r.note(Entry{Kind: Bridged, Ledger: ledger})
 	return err
-}
-
-// awaitCaughtUp waits for a group to commit all that its topic has now.
-func (r *run) awaitCaughtUp(ctx context.Context, name string) error {
-	var first *tallylog.GroupInfo
-	return await(ctx, "the Kafka consumers to catch up", func(ctx context.Context) bool {
-		group, err := r.client.DescribeGroup(ctx, name)
-		if first == nil || err == nil && len(group.Lanes) > len(first.Lanes) {
-			first = group
-		}
-		return err == nil && reached(group, first)
-	})
 }
 
 func (r *run) newGateway() *node {

@@ -57,7 +57,6 @@ const (
 	Bursts     Operation = "bursts"     // with full disks, those are tiny and events are large for the whole run
 	Spools     Operation = "spools"     // a topic is deleted with its backlog, and a group drains one that has been through a recovery
 	Matching   Operation = "matching"   // a group of two topics meets new workers, a split and a recovery
-	Transact   Operation = "transact"   // Kafka programs' transactions meet zombies, kills of the gateway, splits and a recovery
 	Return     Operation = "return"     // a site is cut off and comes back, and for the whole run no liar's WRITE counts
 )
 
@@ -75,7 +74,7 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Archives: asErrand(Archives, (*errand).keepArchives), Buckets: asErrand(Buckets, (*errand).spoilBuckets),
 	Gateway: asErrand(Gateway, (*errand).changeUnderKafka), Members: inCalm(asErrand(Members, (*errand).tryPowers)),
 	Relays: inCalm(asErrand(Relays, (*errand).upsetRelays)), Rot: inCalm(asErrand(Rot, (*errand).loseEveryCopy)),
-	Spools: asErrand(Spools, (*errand).outgrowSpools), Matching: asErrand(Matching, (*errand).matchTopics), Transact: asErrand(Transact, (*errand).transact),
+	Spools: asErrand(Spools, (*errand).outgrowSpools), Matching: asErrand(Matching, (*errand).matchTopics),
 	Crowding: inCalm((*run).crowdBrokers), Return: inCalm((*run).loseSite), Bursts: func(*run, context.Context) error { return nil },
 }
 
@@ -85,7 +84,6 @@ var apartFrom = map[Operation][]Operation{
 	Closing: {Voters, Privacy}, Archives: {Loss, Restore, Keys, Voters},
 	Buckets: {Loss, Restore, Keys, Voters, Archives}, Members: {Voters, Closing}, Relays: {Siblings, Keys}, Rot: {Backups, Restore, Holders},
 	Gateway: {Recovery, Loss, Restore, Results, Archives}, Spools: {Loss, Restore, Gateway}, Matching: {Loss, Restore, Gateway, Clocks},
-	Transact: {Upgrade, Recovery, Loss, Restore, Results, Archives, Gateway, Spools, Matching, Kafka, Kcat},
 }
 
 // Operations lists them all.

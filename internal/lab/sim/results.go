@@ -96,7 +96,7 @@ func (w *groupWorker) emitAgainLater(l *worker.Lane) {
 			request := &wire.Request{Op: &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}}}}
 			if signed, err := c.Credential.SignRequest(c.Trust.Cluster(), request); err == nil {
 				r.result.Fired["second result"]++
-				_, _, _ = p.AddCommit(nil, wire.Encode(signed.Signed), []lane.Fields{r.resultOf(h)})
+				_, _, _ = p.AddCommit(wire.Encode(signed.Signed), []lane.Fields{r.resultOf(h)})
 			}
 		})
 	})

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// Inputs returns the commit of each lane that a verified event may be a result of. There are several only if the worker could not tell, or the proof lacks an index that it needs.
+// Inputs returns the commit of each lane that a verified event may be a result of. There are several only if the proof lacks an index that it needs.
 // The producer's signature covers them, and no batch is appended unless its commit is accepted as it stands.
 func (e *Event) Inputs() (inputs []*wire.GroupRecord) {
 	var signed wire.SignedRequest
@@ -25,14 +25,11 @@ func (e *Event) Inputs() (inputs []*wire.GroupRecord) {
 	for _, run := range emission.ResultRuns() {
 		end += run.Results
 		within, _ := slices.BinarySearch(indexes, end)
-		if indexes = indexes[within:]; within > 0 && !slices.Contains(listed, run.Lane) {
-			listed = append(listed, run.Lane)
-		}
-	}
-	for i, l := range commit.GetLanes() {
-		if i < len(emission.GetFrom()) && (emission.Joint || slices.Contains(listed, uint64(i))) {
+		if indexes = indexes[within:]; within > 0 && run.Lane < uint64(min(len(commit.GetLanes()), len(emission.From))) && !slices.Contains(listed, run.Lane) {
+			l := commit.Lanes[run.Lane]
 			id := lane.TopicsOf(emission).Lane(l.Lane)
-			inputs = append(inputs, &wire.GroupRecord{Group: emission.Group, Topic: uint32(id.Topic), Worker: commit.Worker, Lane: id.Number, From: emission.From[i], To: l.Offset})
+			listed = append(listed, run.Lane)
+			inputs = append(inputs, &wire.GroupRecord{Group: emission.Group, Topic: uint32(id.Topic), Worker: commit.Worker, Lane: id.Number, From: emission.From[run.Lane], To: l.Offset})
 		}
 	}
 	return inputs

@@ -1,5 +1,7 @@
 # A late batch of an aborted transaction was committed with the next
 
+**Not released.** Kafka's transactions were taken out before any release had them. Their code is in the commit "Keep the unreleased work that followed the seventh release".
+
 **How it showed.** An independent tester (a model) delayed a connection of librdkafka 2.0.2 that had two batches on it, and had the program abort. The second batch arrived during the next transaction, and its record was stored. No release had this.
 
 **Cause.** I had assumed that a client takes a new epoch after it gives up a batch, and so left batches without a gate. The simulation's programs shared that assumption. librdkafka keeps its epoch, and uses the sequences again. If the batches had arrived in time, its next transaction got `OUT_OF_ORDER_SEQUENCE_NUMBER`, and it stopped.
