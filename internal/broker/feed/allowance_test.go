@@ -100,7 +100,7 @@ func TestABusyLaneGainsOnSlowReadsAsQuietOnesDo(t *testing.T) {
 		}
 	}
 	for n := range uint32(2) {
-		if all := uint64(len(r.truth[n])); ends[n] < all*3/4 {
+		if all := uint64(len(r.truth[payments(n)])); ends[n] < all*3/4 {
 			t.Errorf("lane %d is at %d of %d", n, ends[n], all)
 		}
 	}

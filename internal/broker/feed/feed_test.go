@@ -70,7 +70,7 @@ func TestEventsWaitForTheirConsumersBlockButNotForOneThatNeverComes(t *testing.T
 func TestCreditStopsALaneAndSaysWhatItNeeds(t *testing.T) {
 	r := newRig(t, Config{})
 	r.append(1000, 0, 0, 0)
-	cost := delivery.Cost(r.truth[0][0].Event)
+	cost := delivery.Cost(r.truth[payments(0)][0].Event)
 	p := r.reader(1)
 	p.subscribe(3*cost-1, 0)
 	if down := p.deliveries[0]; p.lastPart().End != 2 || !down.OnDemand || down.Notices[0].GetNeeds() != cost {
@@ -158,7 +158,7 @@ func TestOnlyARightReceiptIsVouchedFor(t *testing.T) {
 		"another epoch":      func(_ *rig, m *wire.FeedReceipt) { m.Epoch++ },
 		"another lane":       func(_ *rig, m *wire.FeedReceipt) { m.Lane++ },
 		"no seal":            func(_ *rig, m *wire.FeedReceipt) { m.Seal = nil },
-		"a public hash":      func(r *rig, m *wire.FeedReceipt) { m.Hash = r.truth[0][2].Chain[:] },
+		"a public hash":      func(r *rig, m *wire.FeedReceipt) { m.Hash = r.truth[payments(0)][2].Chain[:] },
 	}
 	for name, edit := range edits {
 		t.Run(name, func(t *testing.T) {
@@ -167,8 +167,8 @@ func TestOnlyARightReceiptIsVouchedFor(t *testing.T) {
 			p := r.worker()
 			p.send(&wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: 1, Epoch: 1, From: 1, Credit: plenty}}})
 			receipt := delivery.NewReceipt(p.hello, 0, 1, 1)
-			receipt.Add(&r.truth[0][1].Digest)
-			receipt.Add(&r.truth[0][2].Digest)
+			receipt.Add(&r.truth[payments(0)][1].Digest)
+			receipt.Add(&r.truth[payments(0)][2].Digest)
 			hash := receipt.Sum()
 			m := &wire.FeedReceipt{Epoch: 1, From: 1, To: 3, Hash: hash[:], Seal: p.lastPart().Seal}
 			if edit != nil {
@@ -295,7 +295,7 @@ func TestAFloodOfOldReadsGetsOneShareAndDelaysNoOwner(t *testing.T) {
 			}
 			r.append(10, 1)
 			r.RunFor(5 * ms)
-			if owner.lastPart().GetEnd() != uint64(len(r.truth[1])) {
+			if owner.lastPart().GetEnd() != uint64(len(r.truth[payments(1)])) {
 				t.Fatal("the lane's owner had to wait")
 			}
 			r.RunFor(5 * ms)
@@ -457,8 +457,8 @@ func TestAnOwnerThatIsBehindGainsOnItsLaneWithoutFloodingADelayedBroker(t *testi
 	if sent, appended := flow(500*ms), size*perSecond/2; sent < appended*20/10 || sent > appended*25/10 {
 		t.Fatalf("it was sent %d bytes while %d were appended", sent, appended)
 	}
-	if flow(1500 * ms); p.lastPart().End != uint64(len(r.truth[0])) || r.feed.accountOf(1).spent > 0 {
-		t.Fatalf("it is at %d of %d, or still pays", p.lastPart().End, len(r.truth[0]))
+	if flow(1500 * ms); p.lastPart().End != uint64(len(r.truth[payments(0)])) || r.feed.accountOf(1).spent > 0 {
+		t.Fatalf("it is at %d of %d, or still pays", p.lastPart().End, len(r.truth[payments(0)]))
 	}
 }
 
@@ -478,7 +478,7 @@ func TestAHotLaneThatIsBehindLosesNoGroundWhileItsMemberFloods(t *testing.T) {
 		r.append(100_000, 0)
 		r.RunFor(10 * ms)
 	}
-	if lag := len(r.truth[0]) - int(p.lastPart().GetEnd()); lag > behind+2 {
+	if lag := len(r.truth[payments(0)]) - int(p.lastPart().GetEnd()); lag > behind+2 {
 		t.Fatalf("it is now %d events behind", lag)
 	}
 }

@@ -44,7 +44,7 @@ func TestEventsThatABlockLacksAreFreeOnlyIfTheyAreOwed(t *testing.T) {
 		r.log.Executed = func(_ *control.Decided, o *state.Outcome) {
 			b := BlockOf(r.log.Signed(0, o))
 			for i, run := range b.Runs {
-				r.truth[0], b.Unread = append(r.truth[0], run.Entries...), append(b.Unread, GrowthOf(&run))
+				r.truth[payments(0)], b.Unread = append(r.truth[payments(0)], run.Entries...), append(b.Unread, GrowthOf(&run))
 				if !owed {
 					b.Unread[i].Cost = 0
 				}

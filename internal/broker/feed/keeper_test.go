@@ -26,7 +26,7 @@ func (r *rig) survey(from uint64) (held spoollink.Holdings) {
 }
 
 func (r *rig) step(from, to int) *spoollink.Step {
-	whole := lane.Run{Entries: r.truth[0]}
+	whole := lane.Run{Entries: r.truth[payments(0)]}
 	one := payloads.Stretch{Lane: firstLane, Before: whole.Head(from)}
 	for _, e := range whole.Entries[from:to] {
 		one.Rows = append(one.Rows, payloads.Row{Origin: e.Origin, Chain: e.Chain, Local: slices.Clone(e.Event)})
@@ -91,7 +91,7 @@ func TestARecoveryEmptiesTheSpoolAndNoSiblingOfAnotherHistoryIsAnswered(t *testi
 	}
 	r.RunFor(ms)
 	before, after := r.feed.stamp, spoollink.Stamp{Era: r.feed.stamp.Era, Term: 7}
-	if want := 2 * (spool.Overhead + len(r.truth[0][0].Event)); found(before) != want || found(after) > 0 {
+	if want := 2 * (spool.Overhead + len(r.truth[payments(0)][0].Event)); found(before) != want || found(after) > 0 {
 		t.Errorf("a sibling got %d bytes of %d, and one that has heard of a recovery %d", found(before), want, found(after))
 	}
 	r.feed.Publish(Block{Height: r.feed.block.Height + 1, Lanes: r.feed.block.Lanes, Recoveries: control.Recoveries{{Term: after.Term}}})

@@ -94,8 +94,7 @@ func (r *replay) open() {
 	var events uint64
 	before := r.lanes
 	r.lanes = nil
-	for _, number := range slices.Sorted(maps.Keys(c.subscriptions)) {
-		s := c.subscriptions[number]
+	for _, s := range slices.SortedFunc(maps.Values(c.subscriptions), func(a, b *subscription) int { return a.lane.Compare(b.lane) }) {
 		a, from := &s.ahead, max(s.next, s.ahead.to)
 		// One that has neither credit nor events in hand has been stuck.
 		if a.until = 0; s.wantsReplay() && (s.needs == 0 || s.next < a.to) {
@@ -156,7 +155,7 @@ func (r *replay) noteLeft(left []lane.ID) {
 func (r *replay) fetch(stretches []payloads.Stretch) bool {
 	f, step := r.consumer.feed, &replayStep{replay: r}
 	stretches = slices.DeleteFunc(stretches, func(one payloads.Stretch) bool {
-		s := r.consumer.subscriptions[one.Lane.Number]
+		s := r.consumer.subscriptions[r.consumer.topics.StrandOf(one.Lane)]
 		if s == nil || s.ahead.until == 0 || one.Before.End > max(s.next, s.ahead.to) || one.Range().To <= max(s.next, s.ahead.to) {
 			return true
 		}

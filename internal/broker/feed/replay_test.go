@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
@@ -20,11 +21,15 @@ type passages struct {
 	wants  []spoollink.Want
 	bytes  int
 	damage bool // lane 0's events
+	mixUp  bool // lane 1's events are given as lane 0's
 }
 
 func (p *passages) Replay(l loop.Loop, call *spoollink.ReplayCall, done func(spoollink.ReplayStep)) {
 	if len(call.Wants) > 0 || call.MaxBytes == 0 {
 		p.wants = call.Wants
+	}
+	if !slices.IsSortedFunc(call.Wants, func(a, b spoollink.Want) int { return a.Lane.Compare(b.Lane) }) {
+		p.t.Error("the wants are not in the order of their lanes")
 	}
 	var step spoollink.ReplayStep
 	for i := range p.wants {
@@ -32,7 +37,10 @@ func (p *passages) Replay(l loop.Loop, call *spoollink.ReplayCall, done func(spo
 		if w.Empty() {
 			continue
 		}
-		whole := lane.Run{Entries: p.truth[w.Lane.Number]}
+		whole := lane.Run{Entries: p.truth[w.Lane]}
+		if p.mixUp && w.Lane.Number == 0 {
+			whole.Entries = p.truth[payments(1)]
+		}
 		e := whole.Entries[w.From]
 		row := payloads.Row{Part: payloads.Part{Length: uint32(len(e.Event))}, Origin: e.Origin, Chain: e.Chain, Local: slices.Clone(e.Event)}
 		if p.damage && w.Lane.Number == 0 {
@@ -62,7 +70,7 @@ func (p *peer) whole() (lanes int) {
 	chains := map[uint32][]byte{}
 	for _, down := range p.deliveries {
 		for _, part := range down.Parts {
-			if last, sent := chains[part.Lane]; sent && !slices.Equal(last, part.Before) || !slices.Equal(part.Chain, p.rig.truth[part.Lane][part.End-1].Chain[:]) {
+			if last, sent := chains[part.Lane]; sent && !slices.Equal(last, part.Before) || !slices.Equal(part.Chain, p.rig.truth[lane.TopicsOf(p.hello).Lane(part.Lane)][part.End-1].Chain[:]) {
 				p.rig.t.Errorf("lane %d is wrong before offset %d", part.Lane, part.End)
 			}
 			if chains[part.Lane] = part.Chain; part.End == replayedEvents {
@@ -111,6 +119,43 @@ func TestALaneThatTakesNothingOrIsDamagedHoldsUpNoOther(t *testing.T) {
 	p.subscribe(plenty, 1)
 	if r.RunFor(4 * time.Second); p.whole() != replayedLanes {
 		t.Error("the lane that had no credit did not go on")
+	}
+}
+
+func TestEventsThatWereReadForAnotherLaneAreNeverSigned(t *testing.T) {
+	r, passages := replayRig(t)
+	passages.mixUp = true
+	p := r.reader(1)
+	p.subscribe(plenty, firstLanes(replayedLanes)...)
+	if r.RunFor(12 * time.Second); p.whole() != replayedLanes {
+		t.Errorf("%d lanes are whole", p.whole())
+	}
+}
+
+func TestAReplayKeepsAnOwnGroupsTopicsApart(t *testing.T) {
+	const refunds = 2
+	for _, topics := range []lane.Topics{{identitytest.TopicID, refunds}, {refunds, identitytest.TopicID}} {
+		passages := &passages{}
+		r := newRig(t, Config{CacheBytes: 1, Replays: passages, Delayed: func() bool { return true }}, func(c *wire.Cluster) {
+			c.Topics = append(c.Topics, &wire.Topic{Id: refunds, Name: "refunds", Lanes: identitytest.Lanes, Writers: c.Topics[0].Writers, Readers: c.Topics[0].Readers})
+		})
+		passages.rig = r
+		var events []lane.Fields
+		var strands []uint32
+		for _, topic := range topics {
+			for n := range uint32(identitytest.Lanes) {
+				id := lane.ID{Topic: topic, Number: n}
+				events, strands = append(events, lane.Fields{Lane: id, Value: make([]byte, 100)}), append(strands, topics.StrandOf(id))
+			}
+		}
+		for range replayedEvents {
+			r.log.Append(events...)
+		}
+		p := r.ownWorker(topics)
+		p.subscribe(plenty, strands...)
+		if r.RunFor(8 * time.Second); p.whole() != len(strands) || r.reads > 0 {
+			t.Errorf("topics %v: %d strands are whole, after %d reads of single lanes", topics, p.whole(), r.reads)
+		}
 	}
 }
 

@@ -34,7 +34,7 @@ type rig struct {
 	log        *statetest.Log
 	feed       *Feed
 	machine    *simhost.Machine // the feed's
-	truth      map[uint32][]lane.Entry
+	truth      map[lane.ID][]lane.Entry
 	reads      int
 	sweptBelow uint64 // what its surveys say
 	// fullReads makes ReadLane return as much as it is asked for.
@@ -42,12 +42,14 @@ type rig struct {
 	readTime  time.Duration // if set, what each read takes
 }
 
+func payments(number uint32) lane.ID { return lane.ID{Topic: identitytest.TopicID, Number: number} }
+
 func newRig(t testing.TB, cfg Config, edits ...func(*wire.Cluster)) *rig {
 	return newRigOf(t, cfg, identitytest.New(4, 1, edits...).Cheap())
 }
 
 func newRigOf(t testing.TB, cfg Config, keys *identitytest.Keys) *rig {
-	r := &rig{World: simhost.New(1), t: t, keys: keys, log: statetest.New(keys), truth: map[uint32][]lane.Entry{}}
+	r := &rig{World: simhost.New(1), t: t, keys: keys, log: statetest.New(keys), truth: map[lane.ID][]lane.Entry{}}
 	cfg.Trust, cfg.Notary, cfg.History = identity.NewTrust(keys.Cluster), keys.Notary(0), r
 	p := r.Machine(keys.Cluster.Member(0).Address).Start(cfg.Trust, keys.Credential(0, identity.Broker))
 	cfg.Loop, cfg.Network, cfg.Log = p.Loop, p.Network, p.Log
@@ -55,7 +57,7 @@ func newRigOf(t testing.TB, cfg Config, keys *identitytest.Keys) *rig {
 	r.feed.SetServing(true)
 	r.log.Executed = func(_ *control.Decided, o *state.Outcome) {
 		for _, run := range o.Runs() {
-			r.truth[run.Lane.Number] = append(r.truth[run.Lane.Number], run.Entries...)
+			r.truth[run.Lane] = append(r.truth[run.Lane], run.Entries...)
 		}
 		r.feed.Executed(r.log.Signed(0, o))
 	}
@@ -80,7 +82,7 @@ func (r *rig) ReadLanes(l loop.Loop, reads ...*homelink.Read) {
 // readLane returns one event at a time, by default.
 func (r *rig) readLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {
 	r.reads++
-	whole := lane.Run{Entries: r.truth[id.Number]}
+	whole := lane.Run{Entries: r.truth[id]}
 	if from >= uint64(len(whole.Entries)) {
 		return lane.Run{}, errors.New("past the end")
 	}
@@ -159,6 +161,17 @@ func (r *rig) worker() *peer {
 	credential := r.keys.Credential(1, identity.Worker)
 	id := r.join(credential)
 	return r.dial(credential, &wire.FeedHello{Topic: uint32(identitytest.TopicID), Group: identitytest.Group, Worker: id})
+}
+
+// ownWorker makes a group of member 1's own, and joins it.
+func (r *rig) ownWorker(topics lane.Topics) *peer {
+	const name = "bank-1/fraud"
+	first, more := topics.Wire()
+	r.log.Execute(nil, r.log.MakeOwn(1, "fraud", func(c *wire.OwnGroupChange) { c.Group.Topic, c.Group.MoreTopics = first, more }))
+	r.feed.cfg.Trust.Set(r.log.State.Cluster())
+	credential, join := r.keys.Credential(1, identity.Worker), &wire.Join{Group: name, Name: "w", Topic: first, MoreTopics: more}
+	result := r.log.Do(credential, &wire.Request{Op: &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: join}}}})
+	return r.dial(credential, &wire.FeedHello{Topic: first, MoreTopics: more, Group: name, Worker: result.GetGroup().GetWorker()})
 }
 
 func (p *peer) send(up *wire.FeedUp) {

@@ -27,7 +27,7 @@ func sound(broker wire.Seat, value string) offer { return offer{broker, broker, 
 
 func (o offer) part(t *testing.T, keys *identitytest.Keys) *verify.Part {
 	event := func(value string) lane.Event {
-		fields := statetest.Event(0, value)
+		fields := statetest.Event(o.lane, value)
 		return fields.Append(nil)
 	}
 	var before lane.Head
@@ -62,6 +62,20 @@ func TestAnEventTakesMatchingCopiesSignedByDistinctBrokers(t *testing.T) {
 		}
 		if events, _ := l.Advance(nil); (len(events) > 0) != (name == "sound") {
 			t.Errorf("%s: %d events were released", name, len(events))
+		}
+	}
+}
+
+func TestEventsOfAnotherLaneAreRefusedUnderAnySignature(t *testing.T) {
+	keys, r := identitytest.New(4, 1).Cheap(), newRun(1, "a")
+	for asked, own := range map[lane.ID]bool{{Topic: identitytest.TopicID}: true, {Topic: identitytest.TopicID, Number: 1}: false, {Topic: 2}: false} {
+		down := &wire.FeedDown{Parts: []*wire.FeedPart{{
+			Lane: asked.Number, Before: r.heads[0].Chain[:], End: 1, Chain: r.heads[1].Chain[:],
+			Cost: delivery.Cost(r.events[0]), Origins: delivery.AppendOrigin(nil, lane.Origin{}),
+		}}}
+		delivery.SignHeads(keys.Notary(0), 0, lane.Topics{asked.Topic}, down)
+		if _, err := verify.OpenParts(nil, keys.Cluster, lane.Topics{asked.Topic}, 0, down, r.events[0]); (err == nil) != own {
+			t.Errorf("as lane %v: %v", asked, err)
 		}
 	}
 }
