@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -53,7 +54,8 @@ func (c *Client) OpenReader(ctx context.Context, topicName string, onEvents func
 	r.room = newRoom(c.conn.Loop, new(blocking.Callbacks).Signal(onEvents), func() bool { return false })
 	c.conn.Loop.Post(func() {
 		r.fetcher = fetch.New(fetch.Config{
-			Client: c.conn.Core, Topic: wire.TopicID(o.Topic.Id), History: fetch.HistoryFrom(o.Basis), Ready: r.ready, Failed: r.end,
+			Client: c.conn.Core, Topic: wire.TopicID(o.Topic.Id), History: fetch.HistoryFrom(o.Basis), Ready: r.ready,
+			Failed:    func(strand wire.Strand, err error) { r.end(lane.NumberOf(strand), err) },
 			Receiving: r.weighSoon, AllLanes: c.conn.ReaderLanes.Load,
 		})
 		r.unwatch = c.conn.Core.WatchWelcome(func(err error) { r.endAll(blocking.Refused(err)) })
@@ -79,7 +81,7 @@ func (r *Reader) Open(lane int, from uint64) (*Stream, error) {
 		r.streams[s.lane] = s
 		r.client.conn.ReaderLanes.Add(1)
 		r.begun()
-		r.fetcher.Open(s.lane, 0, from)
+		r.fetcher.Open(fetch.SoleStrand(s.lane), 0, from)
 		s.fill()
 	})
 	return s, nil
@@ -91,15 +93,17 @@ type readerLane struct {
 	stream *Stream
 }
 
-func (l readerLane) Ready() (cost, share uint64) { return l.reader.fetcher.Ready(l.stream.lane) }
+func (l readerLane) Ready() (cost, share uint64) {
+	return l.reader.fetcher.Ready(fetch.SoleStrand(l.stream.lane))
+}
 
 func (l readerLane) Take() (uint64, []fetch.Event) {
 	l.reader.weighSoon()
-	return l.reader.fetcher.Take(l.stream.lane)
+	return l.reader.fetcher.Take(fetch.SoleStrand(l.stream.lane))
 }
 
 func (l readerLane) Rewind() bool {
-	l.reader.fetcher.Open(l.stream.lane, 0, l.Next())
+	l.reader.fetcher.Open(fetch.SoleStrand(l.stream.lane), 0, l.Next())
 	return true
 }
 
@@ -118,7 +122,7 @@ func (r *Reader) weighSoon() {
 	r.client.conn.Loop.Post(func() {
 		var total int64
 		for lane, s := range r.streams {
-			ready, _ := r.fetcher.Ready(lane)
+			ready, _ := r.fetcher.Ready(fetch.SoleStrand(lane))
 			s.mu.Lock()
 			total += int64(ready) + int64(s.bytes)
 			s.mu.Unlock()
@@ -152,8 +156,8 @@ func (r *Reader) Close() {
 	})
 }
 
-func (r *Reader) ready(lane uint32) {
-	if s := r.streams[lane]; s != nil {
+func (r *Reader) ready(strand wire.Strand) {
+	if s := r.streams[lane.NumberOf(strand)]; s != nil {
 		s.fill()
 	}
 }
@@ -168,7 +172,7 @@ func (r *Reader) end(lane uint32, err error) {
 	if s := r.streams[lane]; s != nil {
 		delete(r.streams, lane)
 		r.client.conn.ReaderLanes.Add(-1)
-		r.fetcher.Drop(lane)
+		r.fetcher.Drop(fetch.SoleStrand(lane))
 		s.fail(err)
 	}
 }

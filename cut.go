@@ -140,7 +140,7 @@ func RejectEventIn(group, topic string, at Position, reason string) Change {
 		if err != nil {
 			return err
 		}
-		rejection := &wire.VotedRejection{Lane: lane.Strand(place, uint32(min(uint(at.Lane), identity.MaxLanes))), Offset: at.Offset, Reason: strings.ToValidUTF8(reason, "?")}
+		rejection := &wire.VotedRejection{Lane: uint32(lane.Strand(place, uint32(min(uint(at.Lane), identity.MaxLanes)))), Offset: at.Offset, Reason: strings.ToValidUTF8(reason, "?")}
 		return changeBounds(group, func(b *wire.GroupBounds) { b.Rejections = append(b.Rejections, rejection) }).apply(c)
 	})
 }
@@ -209,7 +209,7 @@ func (a Admin) makeRoomForRejections(ctx context.Context, current *identity.Clus
 			}
 		}
 		bounds.Rejections = slices.DeleteFunc(bounds.Rejections, func(r *wire.VotedRejection) bool {
-			rows, number := info.In(current.Topic(lane.TopicsOf(g).Lane(r.Lane).Topic).GetName()).Lanes, int(lane.NumberOf(r.Lane))
+			rows, number := info.In(current.Topic(lane.TopicsOf(g).Lane(r.Strand()).Topic).GetName()).Lanes, int(lane.NumberOf(r.Strand()))
 			goes := excess > 0 && number < len(rows) && r.Offset < rows[number].Committed
 			if goes {
 				excess--

@@ -62,7 +62,7 @@ func TestAWorkerCannotFillTheReserveWithValidCommits(t *testing.T) {
 	}
 	id := submit(&wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: identitytest.Group}}}).GetWorker()
 	f := fetch.New(fetch.Config{
-		Client: core, Topic: 1, Group: identitytest.Group, Worker: wire.WorkerID(id), Ready: func(uint32) {}, Failed: func(uint32, error) {},
+		Client: core, Topic: 1, Group: identitytest.Group, Worker: wire.WorkerID(id), Ready: func(wire.Strand) {}, Failed: func(wire.Strand, error) {},
 	})
 	f.Open(0, 1, 0)
 	l.RunFor(time.Second)
@@ -73,7 +73,7 @@ func TestAWorkerCannotFillTheReserveWithValidCommits(t *testing.T) {
 			entry.Rejections = append(entry.Rejections, &wire.Rejection{Offset: offset, Reason: strings.Repeat("x", group.MaxReasonBytes)})
 		}
 		var vouchers []*wire.Signed
-		f.Vouch([]fetch.Span{{From: committed, To: entry.Offset}}, func(v fetch.Vouched) { vouchers = v.Vouchers })
+		f.Vouch([]fetch.StrandSpan{{From: committed, To: entry.Offset}}, func(v fetch.Vouched) { vouchers = v.Vouchers })
 		l.Await("the sources vouch", 5*time.Second, func() bool { return vouchers != nil })
 		commit := &wire.Commit{Worker: id, Vouchers: vouchers, Lanes: []*wire.LaneCommit{entry}}
 		if submit(&wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}}) == nil {

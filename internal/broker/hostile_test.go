@@ -490,12 +490,12 @@ func TestAWorkerCannotFillTheReserveWithPaddedCommits(t *testing.T) {
 			}
 			id := group(&wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: identitytest.Group}}}).GetWorker()
 			f := fetch.New(fetch.Config{
-				Client: core, Topic: 1, Group: identitytest.Group, Worker: wire.WorkerID(id), Ready: func(uint32) {}, Failed: func(uint32, error) {},
+				Client: core, Topic: 1, Group: identitytest.Group, Worker: wire.WorkerID(id), Ready: func(wire.Strand) {}, Failed: func(wire.Strand, error) {},
 			})
 			f.Open(0, 1, 0)
 			l.RunFor(time.Second)
 			var vouchers []*wire.Signed
-			f.Vouch([]fetch.Span{{To: 400}}, func(v fetch.Vouched) { vouchers = v.Vouchers })
+			f.Vouch([]fetch.StrandSpan{{To: 400}}, func(v fetch.Vouched) { vouchers = v.Vouchers })
 			l.Await("the sources vouch", 5*time.Second, func() bool { return vouchers != nil })
 			vouchers = append(vouchers, &wire.Signed{Body: make([]byte, padding)})
 

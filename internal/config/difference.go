@@ -125,9 +125,9 @@ func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 			all["group "+g.Name]["until"] = fmt.Sprint(bounds.Until)
 		}
 		for _, r := range bounds.Rejections {
-			what := fmt.Sprintf("rejects lane %d, offset %d", lane.NumberOf(r.Lane), r.Offset)
+			what := fmt.Sprintf("rejects lane %d, offset %d", lane.NumberOf(r.Strand()), r.Offset)
 			if topics := lane.TopicsOf(g); topics.Several() {
-				what += " of " + TopicNames(whole, topics)[lane.PlaceOf(r.Lane)]
+				what += " of " + TopicNames(whole, topics)[lane.PlaceOf(r.Strand())]
 			}
 			all["group "+g.Name][what] += r.Reason
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
 	"github.com/tallyway/tallylog/internal/kafka/quirks"
 )
@@ -93,8 +94,8 @@ func strandsOf(topics []string, topic string, partitions []int32) (strands []int
 func byPlace(topics int, strands []int32) [][]int32 {
 	partitions := make([][]int32, topics)
 	for _, strand := range strands {
-		place := lane.PlaceOf(uint32(strand))
-		partitions[place] = append(partitions[place], int32(lane.NumberOf(uint32(strand))))
+		place := lane.PlaceOf(wire.Strand(strand))
+		partitions[place] = append(partitions[place], int32(lane.NumberOf(wire.Strand(strand))))
 	}
 	return partitions
 }

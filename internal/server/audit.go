@@ -120,8 +120,8 @@ func (a auditor) reads(ch transport.Channel, did doer) func(transport.Frame) (fu
 			for place, topic := range lane.TopicsOf(hello) {
 				from := map[uint32]uint64{}
 				for _, s := range m.Subscriptions {
-					number := lane.NumberOf(s.Lane)
-					if before, known := lowest[s.Lane]; s.Id != 0 && lane.PlaceOf(s.Lane) == place && number < identity.MaxLanes && (!known || s.From < before) {
+					number := lane.NumberOf(s.Strand())
+					if before, known := lowest[s.Lane]; s.Id != 0 && lane.PlaceOf(s.Strand()) == place && number < identity.MaxLanes && (!known || s.From < before) {
 						lowest[s.Lane], from[number] = s.From, s.From
 					}
 				}

@@ -113,6 +113,6 @@ func (c *consumer) grantsHere() []*wire.Grant {
 }
 
 func (s *subscription) ownedIn(grants []*wire.Grant) bool {
-	_, owned := slices.BinarySearchFunc(grants, s.strand, func(g *wire.Grant, n uint32) int { return cmp.Compare(g.Lane, n) })
+	_, owned := slices.BinarySearchFunc(grants, s.strand, func(g *wire.Grant, n wire.Strand) int { return cmp.Compare(g.Strand(), n) })
 	return owned
 }

@@ -22,7 +22,7 @@ func TestOnlyAGroupThatIsLateBesideAnotherEarnsByTheDelayOfNewEvents(t *testing.
 		f.leeway.Pressed, f.leeway.Strained = c.pressed, c.strained
 		owner := func(group string, member wire.MemberID) *subscription {
 			s := &subscription{lane: lane.ID{Topic: 1}, allowance: allowance{from: 1}}
-			s.consumer = &consumer{feed: f, member: member, hello: &wire.FeedHello{Group: group}, owned: []*wire.Grant{{}}, subscriptions: map[uint32]*subscription{0: s}}
+			s.consumer = &consumer{feed: f, member: member, hello: &wire.FeedHello{Group: group}, owned: []*wire.Grant{{}}, subscriptions: map[wire.Strand]*subscription{0: s}}
 			f.consumers = append(f.consumers, s.consumer)
 			return s
 		}
@@ -47,7 +47,7 @@ func TestTheLastLanesOfAGroupThatWasLateEarnWhatTheOthersNoLongerTakeButNotForEv
 	var owners []*subscription
 	for member := range wire.MemberID(3) {
 		s := &subscription{lane: lane.ID{Topic: 1}, allowance: allowance{from: 1}}
-		s.consumer = &consumer{feed: f, member: member, hello: &wire.FeedHello{Group: "a"}, owned: []*wire.Grant{{}}, subscriptions: map[uint32]*subscription{0: s}}
+		s.consumer = &consumer{feed: f, member: member, hello: &wire.FeedHello{Group: "a"}, owned: []*wire.Grant{{}}, subscriptions: map[wire.Strand]*subscription{0: s}}
 		f.consumers, owners = append(f.consumers, s.consumer), append(owners, s)
 	}
 	gainAfter := func(d time.Duration, level ...*subscription) float64 {

@@ -114,7 +114,7 @@ func (c *consumer) surveyWaits(passed time.Duration) (debt *wire.Debt) {
 	}
 	receptive := c.earns() && !c.congested()
 	for _, grant := range c.owned {
-		s := c.subscriptions[grant.Lane]
+		s := c.subscriptions[grant.Strand()]
 		if s == nil {
 			continue
 		}

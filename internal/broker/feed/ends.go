@@ -49,7 +49,7 @@ func (e *signedEnds) prove(c *consumer, down *wire.FeedDown) bool {
 	}
 	down.Root, down.OnDemand = e.root, true
 	for _, p := range down.Parts {
-		s := c.subscriptions[p.Lane]
+		s := c.subscriptions[p.Strand()]
 		if !e.has(s) {
 			return false
 		}
@@ -65,7 +65,7 @@ func (e *signedEnds) sign(first *consumer, parts []*wire.FeedPart) {
 	clear(e.paired)
 	e.leaves, e.paired = e.leaves[:0], e.paired[:0]
 	for _, p := range parts {
-		e.add(first.subscriptions[p.Lane], lane.Head{End: p.End, Chain: proof.Hash(p.Chain)})
+		e.add(first.subscriptions[p.Strand()], lane.Head{End: p.End, Chain: proof.Hash(p.Chain)})
 	}
 	for _, c := range f.consumers {
 		if !c.topics.Several() || !c.hasTurn() {

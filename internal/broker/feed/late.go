@@ -93,7 +93,7 @@ func (s *subscription) awaitsSweep() bool {
 func (c *consumer) lookAgain() {
 	now := c.feed.cfg.Loop.Now()
 	for _, grant := range c.owned {
-		if s := c.subscriptions[grant.Lane]; s != nil && s.hole.awaited && now.Sub(s.hole.since) >= statusPeriod {
+		if s := c.subscriptions[grant.Strand()]; s != nil && s.hole.awaited && now.Sub(s.hole.since) >= statusPeriod {
 			if s.hole.awaited, s.hole.found = false, (time.Time{}); s.wake() {
 				c.flushSoon()
 			}

@@ -70,7 +70,7 @@ func (p *peer) whole() (lanes int) {
 	chains := map[uint32][]byte{}
 	for _, down := range p.deliveries {
 		for _, part := range down.Parts {
-			if last, sent := chains[part.Lane]; sent && !slices.Equal(last, part.Before) || !slices.Equal(part.Chain, p.rig.truth[lane.TopicsOf(p.hello).Lane(part.Lane)][part.End-1].Chain[:]) {
+			if last, sent := chains[part.Lane]; sent && !slices.Equal(last, part.Before) || !slices.Equal(part.Chain, p.rig.truth[lane.TopicsOf(p.hello).Lane(part.Strand())][part.End-1].Chain[:]) {
 				p.rig.t.Errorf("lane %d is wrong before offset %d", part.Lane, part.End)
 			}
 			if chains[part.Lane] = part.Chain; part.End == replayedEvents {
@@ -145,7 +145,7 @@ func TestAReplayKeepsAnOwnGroupsTopicsApart(t *testing.T) {
 		for _, topic := range topics {
 			for n := range uint32(identitytest.Lanes) {
 				id := lane.ID{Topic: topic, Number: n}
-				events, strands = append(events, lane.Fields{Lane: id, Value: make([]byte, 100)}), append(strands, topics.StrandOf(id))
+				events, strands = append(events, lane.Fields{Lane: id, Value: make([]byte, 100)}), append(strands, uint32(topics.StrandOf(id)))
 			}
 		}
 		for range replayedEvents {

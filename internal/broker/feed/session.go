@@ -49,12 +49,12 @@ func (c *consumer) followSession() {
 // own has the subscriptions to those lanes earn, and no others.
 func (c *consumer) own(grants []*wire.Grant) {
 	for _, g := range c.owned {
-		if s := c.subscriptions[g.Lane]; s != nil && !s.ownedIn(grants) {
+		if s := c.subscriptions[g.Strand()]; s != nil && !s.ownedIn(grants) {
 			s.setOwner(false)
 		}
 	}
 	for _, g := range grants {
-		c.subscriptions[g.Lane].setOwner(true)
+		c.subscriptions[g.Strand()].setOwner(true)
 	}
 	c.owned = grants
 }

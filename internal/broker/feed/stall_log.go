@@ -14,7 +14,7 @@ const stallsAtOnce, stallsASecond = 64, 2
 func (c *consumer) logStalls(grants []*wire.Grant) {
 	f := c.feed
 	for _, grant := range grants {
-		s := c.subscriptions[grant.Lane]
+		s := c.subscriptions[grant.Strand()]
 		if grant.GiveUp != wire.Cause_CAUSE_STALL || s == nil || !c.earns() ||
 			slices.ContainsFunc(c.owned, func(old *wire.Grant) bool { return old.Lane == grant.Lane && old.GiveUp == grant.GiveUp }) ||
 			!f.stallLines.AllowN(f.cfg.Loop.Now(), 1) {

@@ -46,7 +46,7 @@ func (f *Feed) tellWant(id wire.WorkerID) {
 	if c := f.workers[id]; c != nil {
 		want.Topic = c.hello.Topic
 		for _, g := range c.grantsHere() {
-			if s := c.subscriptions[g.Lane]; s != nil {
+			if s := c.subscriptions[g.Strand()]; s != nil {
 				if want.Lanes = append(want.Lanes, g.Lane); s.allowance.ungathered {
 					want.FarBehind = append(want.FarBehind, g.Lane)
 				}

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client/fetch/verify"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -17,7 +18,7 @@ import (
 type cursor struct {
 	fetcher     *Fetcher
 	id          lane.ID
-	strand      uint32 // what the consumer and its sources call that
+	strand      wire.Strand // what the consumer and its sources call that
 	epoch       uint64
 	committed   uint64
 	committedAt time.Time // or when it was opened

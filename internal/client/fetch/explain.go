@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"fmt"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"strings"
 )
 
@@ -18,8 +19,8 @@ type Standing struct {
 }
 
 // Standing is zero for a lane that is not open.
-func (f *Fetcher) Standing(number uint32) (s Standing) {
-	if c := f.cursor(number); c != nil {
+func (f *Fetcher) Standing(strand wire.Strand) (s Standing) {
+	if c := f.cursor(strand); c != nil {
 		s = Standing{Verified: c.end(), Unvouched: c.vouching > 0, cursor: c}
 		for _, t := range c.tracks {
 			s.Claimed = s.Claimed || t.Pending() != nil

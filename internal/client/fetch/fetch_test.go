@@ -201,7 +201,7 @@ func TestVouchingForADroppedLaneEnds(t *testing.T) {
 		b.process.Freeze()
 	}
 	ended := false
-	c.Vouch([]Span{{0, 0, c.next[0]}}, func(Vouched) { ended = true })
+	c.Vouch([]StrandSpan{{0, 0, c.next[0]}}, func(Vouched) { ended = true })
 	if r.world.RunFor(time.Second); ended {
 		t.Fatal("vouchers came from frozen brokers")
 	}
@@ -227,9 +227,9 @@ func TestVouchingGoesOnWhenRetentionPassesACommitWhoseResultWasLost(t *testing.T
 	}
 	r.idle(200 * ms)
 	var got []*wire.Signed
-	c.Vouch([]Span{{0, 0, 11}}, func(v Vouched) { got = v.Vouchers })
+	c.Vouch([]StrandSpan{{0, 0, 11}}, func(v Vouched) { got = v.Vouchers })
 	r.idle(2 * time.Second)
-	c.checkVouchers(Span{0, 5, 11}, got)
+	c.checkVouchers(StrandSpan{0, 5, 11}, got)
 }
 
 func TestAReaderEndsWithItsSpans(t *testing.T) {

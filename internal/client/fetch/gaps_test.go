@@ -42,14 +42,14 @@ func TestLanesThatNoThreeBrokersShareAreVouchedForOneAtATime(t *testing.T) {
 	c.vouching[0], c.vouching[1] = true, true
 	r.idle(5 * time.Second)
 	var got Vouched
-	spans := []Span{{0, 0, 5}, {1, 0, 8}}
+	spans := []StrandSpan{{0, 0, 5}, {1, 0, 8}}
 	c.Vouch(spans, func(v Vouched) { got = v })
 	r.idle(10 * time.Second)
 	if len(got.Short) != 1 || got.Short[0]+got.Short[1] != 0 {
 		t.Fatalf("the spans were cut to %v, want all of one lane left out", got.Short)
 	}
 	for _, span := range spans {
-		if _, short := got.Short[span.Lane]; !short {
+		if _, short := got.Short[span.Strand]; !short {
 			c.checkVouchers(span, got.Vouchers)
 		}
 	}

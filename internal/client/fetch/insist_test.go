@@ -17,7 +17,7 @@ func TestInsistingLetsEverySourceVouchForAllThatIsUncommitted(t *testing.T) {
 	r.flow(time.Second, 0)
 	c.Insist(time.Second)
 	r.idle(400 * ms)
-	span := Span{0, c.committed[0], c.next[0]}
+	span := StrandSpan{0, c.committed[0], c.next[0]}
 	for _, s := range c.sources {
 		if reach := s.reach(span); reach != span.To {
 			t.Errorf("of %+v, source %d can vouch up to %d", span, s.id, reach)

@@ -44,7 +44,7 @@ func TestLanesThatAreStuckKeepNoLoanThatIsForWaitingOnes(t *testing.T) {
 	waiting := map[uint32]bool{}
 	for n := range uint32(large) {
 		c.paused[n], waiting[n] = true, true
-		c.Take(n)
+		c.Take(SoleStrand(n))
 	}
 	for step := range uint32(2000) {
 		if step < large {
@@ -52,8 +52,8 @@ func TestLanesThatAreStuckKeepNoLoanThatIsForWaitingOnes(t *testing.T) {
 		}
 		r.world.RunFor(ms)
 		for n := range uint32(large) {
-			if waiting[n] && len(c.cursor(n).ready) > 0 {
-				c.Take(n)
+			if waiting[n] && len(c.cursor(SoleStrand(n)).ready) > 0 {
+				c.Take(SoleStrand(n))
 				delete(waiting, n)
 			}
 		}
@@ -74,7 +74,7 @@ func TestALaneThatACommitWaitsForGetsTheNextLoan(t *testing.T) {
 		},
 		"a source must send it again": func(c *consumer) {
 			c.cursor(0).rewind(c.active[0])
-			c.Vouch([]Span{{0, 0, 1}}, func(Vouched) {})
+			c.Vouch([]StrandSpan{{0, 0, 1}}, func(Vouched) {})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -83,7 +83,7 @@ func TestALaneThatACommitWaitsForGetsTheNextLoan(t *testing.T) {
 			r.idle(time.Second)
 			for n := range uint32(large) {
 				c.paused[n] = true
-				c.Take(n)
+				c.Take(SoleStrand(n))
 				r.append(1, 70<<10, n)
 				r.world.RunFor(5 * ms)
 			}

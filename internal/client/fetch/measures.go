@@ -3,6 +3,7 @@ package fetch
 import (
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
@@ -49,8 +50,8 @@ func (f *Fetcher) showSpares(spares int) {
 }
 
 // Handling says that the consumer begins on a lane's events below an offset, which ends their wait.
-func (f *Fetcher) Handling(number uint32, end uint64) {
-	if c := f.cursor(number); c != nil {
+func (f *Fetcher) Handling(strand wire.Strand, end uint64) {
+	if c := f.cursor(strand); c != nil {
 		f.loop.Measures().Observe(measure.HandlerWait, c.unhandled.TakeAllBut(c.end()-end), f.loop.Now())
 		if f.cfg.Group == "" && end == c.end() { // a worker shows that it is done by taking again
 			c.inHand = 0

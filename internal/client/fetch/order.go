@@ -26,7 +26,7 @@ type orderWait struct {
 }
 
 // Through returns a height up to which all of a strand's events have been taken.
-func (o *Order) Through(strand uint32) uint64 {
+func (o *Order) Through(strand wire.Strand) uint64 {
 	if c := o.fetcher.cursor(strand); c != nil {
 		return o.through(c)
 	}
@@ -42,7 +42,7 @@ func (o *Order) through(c *cursor) uint64 {
 
 // Await has Ready called for a strand once Through reaches a height, which an unfinished event of another strand waits for.
 // If the strand has an event to take first, Ready is called only for that.
-func (o *Order) Await(strand uint32, height uint64, waiting uint32) {
+func (o *Order) Await(strand wire.Strand, height uint64, waiting wire.Strand) {
 	f := o.fetcher
 	w := orderWait{f.cursor(waiting), f.cursor(strand), height, f.loop.Now()}
 	if w.waiting == nil || w.awaited == nil || len(w.awaited.ready) > 0 {

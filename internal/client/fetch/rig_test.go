@@ -353,7 +353,7 @@ func (r *rig) consume(worker wire.WorkerID, lanes ...uint32) *consumer {
 	}
 	cfg := Config{
 		Client: r.client(identity.Reader | identity.Worker), Topic: identitytest.TopicID, Copies: r.copies, Worker: worker,
-		Ready: c.take, Failed: func(n uint32, err error) { c.failures[n] = err },
+		Ready: func(s wire.Strand) { c.take(lane.NumberOf(s)) }, Failed: func(s wire.Strand, err error) { c.failures[lane.NumberOf(s)] = err },
 	}
 	if worker != 0 {
 		cfg.Group = identitytest.Group
@@ -368,7 +368,7 @@ func (r *rig) consume(worker wire.WorkerID, lanes ...uint32) *consumer {
 
 func (c *consumer) open(n uint32, from uint64) {
 	c.next[n], c.committed[n] = from, from
-	c.Open(n, 1, from)
+	c.Open(SoleStrand(n), 1, from)
 }
 
 func (c *consumer) take(n uint32) {
@@ -377,7 +377,7 @@ func (c *consumer) take(n uint32) {
 	}
 	r := c.rig
 	c.takes++
-	first, events := c.Take(n)
+	first, events := c.Take(SoleStrand(n))
 	if first != c.next[n] {
 		r.t.Fatalf("lane %d went on at %d, not %d", n, first, c.next[n])
 	}
@@ -404,9 +404,9 @@ func (c *consumer) commit(n uint32) {
 		return
 	}
 	c.vouching[n] = true
-	span, began := Span{n, c.committed[n], c.next[n]}, c.rig.world.Now()
-	c.Vouch([]Span{span}, func(v Vouched) {
-		if to, short := v.Short[n]; short {
+	span, began := StrandSpan{SoleStrand(n), c.committed[n], c.next[n]}, c.rig.world.Now()
+	c.Vouch([]StrandSpan{span}, func(v Vouched) {
+		if to, short := v.Short[SoleStrand(n)]; short {
 			if span.To = to; !c.rig.hasHoles() {
 				c.rig.t.Fatalf("the vouchers stop short, at %d", to)
 			}
@@ -416,7 +416,7 @@ func (c *consumer) commit(n uint32) {
 		// A commit takes a while to be ordered, so a new source has something to fetch again.
 		c.loop.After(4*blockTime, func() {
 			c.vouching[n], c.committed[n] = c.period > 0, span.To
-			if c.Committed(n, span.To); c.period > 0 {
+			if c.Committed(SoleStrand(n), span.To); c.period > 0 {
 				c.loop.After(c.period-c.loop.Now().Sub(began), func() { c.vouching[n] = false })
 			} else if !c.paced {
 				c.commit(n)
@@ -425,12 +425,12 @@ func (c *consumer) commit(n uint32) {
 	})
 }
 
-func (c *consumer) checkVouchers(span Span, vouchers []*wire.Signed) {
+func (c *consumer) checkVouchers(span StrandSpan, vouchers []*wire.Signed) {
 	signers := map[uint32]bool{}
 	for _, signed := range vouchers {
 		var v wire.Voucher
 		covers := func(r *wire.VouchedRange) bool {
-			return r.Lane == span.Lane && r.Epoch == 1 && r.From <= span.From && r.To >= span.To
+			return r.Strand() == span.Strand && r.Epoch == 1 && r.From <= span.From && r.To >= span.To
 		}
 		if c.cluster().Open(group.DomainVoucher, signed, &v) == nil && v.Worker == uint64(c.cfg.Worker) && slices.ContainsFunc(v.Ranges, covers) {
 			signers[signed.Broker] = true

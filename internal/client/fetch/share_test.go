@@ -59,7 +59,7 @@ func TestLanesThatAreBusyAndThenStuckKeepToTheBudget(t *testing.T) {
 		}
 	}
 	for n := range uint32(busy) {
-		c.Drop(n)
+		c.Drop(SoleStrand(n))
 	}
 	if c.reserved != 0 {
 		t.Fatalf("%d bytes are still reserved", c.reserved)

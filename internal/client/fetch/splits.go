@@ -72,7 +72,7 @@ func (r *Reader) openChildren() {
 			}
 		}
 		if r.ends[number] > 0 {
-			r.fetcher.Open(number, 0, f.next[number])
+			r.fetcher.Open(SoleStrand(number), 0, f.next[number])
 		}
 		return true
 	})

@@ -68,7 +68,7 @@ func (t *track) subscription() *wire.FeedSubscription {
 	// The first credit waits until here, so that lanes opened together share the budget.
 	t.credit = max(t.credit, t.deserved())
 	c := t.cursor
-	return &wire.FeedSubscription{Lane: c.strand, Id: t.id, Epoch: c.epoch, From: t.From(), Credit: t.credit, HeadsOnly: t.headsOnly, SkipTo: t.skipTo}
+	return &wire.FeedSubscription{Lane: uint32(c.strand), Id: t.id, Epoch: c.epoch, From: t.From(), Credit: t.credit, HeadsOnly: t.headsOnly, SkipTo: t.skipTo}
 }
 
 func (t *track) receive(p *verify.Part) error {
@@ -122,8 +122,8 @@ func (t *track) notice(n *wire.FeedNotice) error {
 // retired once it can vouch: its subscription ends, and its receipt stays.
 
 // EndAt says that nothing is wanted of a lane but vouchers up to an offset, which must have been taken.
-func (f *Fetcher) EndAt(number uint32, offset uint64) {
-	if c := f.cursor(number); c != nil && !c.ending {
+func (f *Fetcher) EndAt(strand wire.Strand, offset uint64) {
+	if c := f.cursor(strand); c != nil && !c.ending {
 		c.ending, c.finished = true, max(c.finished, offset)
 		c.retireTracks()
 		c.repay()

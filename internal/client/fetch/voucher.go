@@ -12,9 +12,9 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
-// Span is the offsets [From, To) of a lane.
-type Span struct {
-	Lane     uint32
+// StrandSpan is the offsets [From, To) of a strand.
+type StrandSpan struct {
+	Strand   wire.Strand
 	From, To uint64
 }
 
@@ -22,13 +22,13 @@ type Span struct {
 type Vouched struct {
 	Vouchers []*wire.Signed
 	// Short gives, by lane, the end of what they cover where that is less than was asked for.
-	Short map[uint32]uint64
+	Short map[wire.Strand]uint64
 }
 
 // voucherRequest is one call of Vouch.
 type voucherRequest struct {
 	needs   []need
-	short   map[uint32]uint64 // by lane: where a span was cut
+	short   map[wire.Strand]uint64 // by lane: where a span was cut
 	done    func(Vouched)
 	since   time.Time
 	overdue bool
@@ -53,12 +53,12 @@ type ask struct {
 // as long as that needs. Spans must have been taken. It leaves out whatever is
 // committed or dropped meanwhile, so there may be no voucher at all. Where gaps in
 // brokers' histories leave no f+1 with all of it, it settles for less.
-func (f *Fetcher) Vouch(spans []Span, done func(Vouched)) {
-	r := &voucherRequest{done: done, short: map[uint32]uint64{}, since: f.loop.Now(), asked: make([]bool, identity.MaxSeats)}
+func (f *Fetcher) Vouch(spans []StrandSpan, done func(Vouched)) {
+	r := &voucherRequest{done: done, short: map[wire.Strand]uint64{}, since: f.loop.Now(), asked: make([]bool, identity.MaxSeats)}
 	for _, span := range spans {
-		if c := f.cursor(span.Lane); c != nil && span.From < span.To {
+		if c := f.cursor(span.Strand); c != nil && span.From < span.To {
 			r.needs = append(r.needs, need{c, min(span.To, c.end())})
-			f.Finished(span.Lane, span.To)
+			f.Finished(span.Strand, span.To)
 			if c.vouching++; c.vouching > 1 {
 				c.grant() // a track may have stopped at what the last one needed
 			}
@@ -142,7 +142,7 @@ func (s *source) ask(r *voucherRequest) {
 		t := n.cursor.trackOf(s)
 		shown, hash := t.Shown(), t.Receipt()
 		receipts.Lanes = append(receipts.Lanes, &wire.FeedReceipt{
-			Lane: n.cursor.strand, Epoch: n.cursor.epoch, From: t.From(), To: shown.To,
+			Lane: uint32(n.cursor.strand), Epoch: n.cursor.epoch, From: t.From(), To: shown.To,
 			Hash: hash[:], Seal: shown.Seal,
 		})
 		// Credit that goes along seldom needs a message of its own.
@@ -193,14 +193,16 @@ func (f *Fetcher) complete(r *voucherRequest) bool {
 
 // Vouchable returns the parts of some spans that one set of f+1 sources could vouch for at once, in their order.
 // The set is the best for the lane that has gone longest without a commit, so that each lane gets its turn.
-func (f *Fetcher) Vouchable(spans []Span) (parts []Span) {
+func (f *Fetcher) Vouchable(spans []StrandSpan) (parts []StrandSpan) {
 	now := f.loop.Now()
 	prompt := slices.DeleteFunc(slices.Clone(f.active), func(s *source) bool { return s.withholdsVoucher(now) })
 	if len(prompt) < f.witnesses() {
 		return nil
 	}
-	spans = slices.DeleteFunc(slices.Clone(spans), func(span Span) bool { return f.cursor(span.Lane) == nil })
-	longestFirst := func(a, b Span) int { return f.cursor(a.Lane).committedAt.Compare(f.cursor(b.Lane).committedAt) }
+	spans = slices.DeleteFunc(slices.Clone(spans), func(span StrandSpan) bool { return f.cursor(span.Strand) == nil })
+	longestFirst := func(a, b StrandSpan) int {
+		return f.cursor(a.Strand).committedAt.Compare(f.cursor(b.Strand).committedAt)
+	}
 	for _, span := range slices.SortedStableFunc(slices.Values(spans), longestFirst) {
 		slices.SortStableFunc(prompt, func(a, b *source) int { return cmp.Compare(b.reach(span), a.reach(span)) })
 		if set := prompt[:f.witnesses()]; reachOf(set, span) > span.From {
@@ -222,7 +224,7 @@ func (f *Fetcher) OutOfStep() bool {
 }
 
 // Foremost returns the f+1 sources that have sent most of a span, by rising seat.
-func (f *Fetcher) Foremost(span Span) (seats []wire.Seat) {
+func (f *Fetcher) Foremost(span StrandSpan) (seats []wire.Seat) {
 	byReach := slices.SortedStableFunc(slices.Values(f.active), func(a, b *source) int { return cmp.Compare(b.reach(span), a.reach(span)) })
 	for _, s := range byReach[:min(len(byReach), f.witnesses())] {
 		seats = append(seats, s.id)
@@ -236,15 +238,15 @@ func (s *source) withholdsVoucher(now time.Time) bool {
 }
 
 // reach is how far into a span the source has delivered enough to vouch.
-func (s *source) reach(span Span) uint64 {
-	t := s.fetcher.cursor(span.Lane).trackOf(s)
+func (s *source) reach(span StrandSpan) uint64 {
+	t := s.fetcher.cursor(span.Strand).trackOf(s)
 	if t == nil || !t.coversUncommitted() {
 		return span.From
 	}
 	return min(t.Shown().To, span.To)
 }
 
-func reachOf(set []*source, span Span) uint64 {
+func reachOf(set []*source, span StrandSpan) uint64 {
 	for _, s := range set {
 		span.To = s.reach(span)
 	}

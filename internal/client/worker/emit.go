@@ -32,7 +32,7 @@ type emitting struct {
 	began    time.Time // when it last asked for vouchers
 	vouching []*commit // the tries that wait for them. The first to get them goes
 
-	callEnds map[uint32]uint64 // for the next epochs of lanes that it gave up
+	callEnds map[wire.Strand]uint64 // for the next epochs of lanes that it gave up
 
 	concludedAt identity.Stage // of its configuration at the last result, since a lane that is refused sits out
 }
@@ -72,9 +72,9 @@ func (s *session) emit() {
 	}
 	c := s.gather(lanes)
 	if len(s.vouching) > 0 { // as in overtake
-		ends := map[uint32]uint64{}
+		ends := map[wire.Strand]uint64{}
 		for _, span := range s.fetcher.Vouchable(c.spans()) {
-			ends[span.Lane] = span.To
+			ends[span.Strand] = span.To
 		}
 		c.narrow(func(l *Lane) (uint64, bool) { return ends[l.strand], true })
 	}

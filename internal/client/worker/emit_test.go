@@ -45,16 +45,16 @@ func (c *cluster) wantEachResultOnce() {
 	c.drain()
 	read := 0
 	var fetcher *fetch.Fetcher
-	fetcher = fetch.New(fetch.Config{Client: c.reader, Topic: resultsTopic, Ready: func(number uint32) {
-		first, events := fetcher.Take(number)
+	fetcher = fetch.New(fetch.Config{Client: c.reader, Topic: resultsTopic, Ready: func(strand wire.Strand) {
+		first, events := fetcher.Take(strand)
 		for i, e := range events {
 			if read++; e.Event.Timestamp() != int64(first)+int64(i) {
-				c.t.Fatalf("lane %d has the result of offset %d at %d", number, e.Event.Timestamp(), int(first)+i)
+				c.t.Fatalf("lane %d has the result of offset %d at %d", strand, e.Event.Timestamp(), int(first)+i)
 			}
 		}
 	}})
 	for number := range uint32(lanes) {
-		fetcher.Open(number, 0, 0)
+		fetcher.Open(fetch.SoleStrand(number), 0, 0)
 	}
 	if c.RunFor(2 * time.Second); read != c.sent*lanes {
 		c.t.Errorf("%d events have %d results", c.sent*lanes, read)

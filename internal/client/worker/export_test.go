@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // LoseOutcome reports whether a batch of results was on its way. If so, the worker never hears of it again.
@@ -45,10 +46,10 @@ func (h *Holder) GiveUpAfterOneEvent() bool {
 	return true
 }
 
-func afterOneEvent(c *commit) map[uint32]uint64 {
-	short := map[uint32]uint64{}
+func afterOneEvent(c *commit) map[wire.Strand]uint64 {
+	short := map[wire.Strand]uint64{}
 	for _, l := range c.lanes {
-		short[l.Number] = l.committed + 1
+		short[l.strand] = l.committed + 1
 	}
 	return short
 }

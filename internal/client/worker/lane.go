@@ -22,7 +22,7 @@ type Lane struct {
 	OnAccepted func()
 
 	session *session
-	strand  uint32 // what the group and the fetcher call it
+	strand  wire.Strand // what the group and the fetcher call it
 	braid   *braid
 	wanted  wire.Cause
 	lost    bool
@@ -196,7 +196,7 @@ func (l *Lane) advanced() bool { return l.done != l.committed }
 
 // entry is the lane's part of a commit, with as many rejections as one may carry.
 func (l *Lane) entry() *wire.LaneCommit {
-	c := &wire.LaneCommit{Lane: l.strand, Epoch: l.Epoch, Offset: l.done, Release: l.released}
+	c := &wire.LaneCommit{Lane: uint32(l.strand), Epoch: l.Epoch, Offset: l.done, Release: l.released}
 	if !l.released { // the group forgets it when the lane moves
 		c.Trouble = l.trouble
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // overtakeAfter is how long a routine commit may keep all lanes waiting for the vouchers of some.
@@ -22,7 +23,7 @@ func (s *session) overtake() {
 	if len(s.unheard) > 0 || slices.ContainsFunc(s.routine, stands) {
 		return
 	}
-	var spans []fetch.Span
+	var spans []fetch.StrandSpan
 	for _, l := range s.held() {
 		spans = l.addSpan(spans, min(l.done, l.taken))
 	}
@@ -41,7 +42,7 @@ func (s *session) packReleases(lanes []*Lane) (commits []*commit) {
 	bySources := map[string][]*Lane{}
 	for together := range byBraid(lanes) {
 		l := slices.MaxFunc(together, func(a, b *Lane) int { return cmp.Compare(a.done-a.committed, b.done-b.committed) })
-		sources := fmt.Sprint(s.fetcher.Foremost(fetch.Span{Lane: l.strand, From: l.committed, To: l.done}))
+		sources := fmt.Sprint(s.fetcher.Foremost(fetch.StrandSpan{Strand: l.strand, From: l.committed, To: l.done}))
 		bySources[sources] = append(bySources[sources], together...)
 	}
 	for _, sources := range slices.Sorted(maps.Keys(bySources)) {
@@ -64,7 +65,7 @@ func (s *session) markOvertaken(first *commit) {
 // commitRest replaces an overtaken commit, since the part that the group has would be charged as padding.
 func (s *session) commitRest(c *commit) {
 	s.endRoutine(c)
-	var spans []fetch.Span
+	var spans []fetch.StrandSpan
 	for i, l := range c.lanes {
 		spans = l.addSpan(spans, c.entries[i].Offset)
 	}
@@ -72,22 +73,22 @@ func (s *session) commitRest(c *commit) {
 }
 
 // addSpan adds what a routine commit may take of the lane below an offset, if anything.
-func (l *Lane) addSpan(spans []fetch.Span, to uint64) []fetch.Span {
+func (l *Lane) addSpan(spans []fetch.StrandSpan, to uint64) []fetch.StrandSpan {
 	if l.lost || l.released || l.hasResults() || to <= l.committed {
 		return spans
 	}
-	return append(spans, fetch.Span{Lane: l.strand, From: l.committed, To: to})
+	return append(spans, fetch.StrandSpan{Strand: l.strand, From: l.committed, To: to})
 }
 
-func (s *session) commitSpans(spans []fetch.Span) {
+func (s *session) commitSpans(spans []fetch.StrandSpan) {
 	var lanes []*Lane
-	ends := map[uint32]uint64{}
+	ends := map[wire.Strand]uint64{}
 	for _, span := range spans {
-		lanes, ends[span.Lane] = append(lanes, s.lanes[span.Lane]), span.To
+		lanes, ends[span.Strand] = append(lanes, s.lanes[span.Strand]), span.To
 	}
 	for _, c := range pack(lanes) {
 		for _, entry := range c.entries {
-			cut(entry, min(entry.Offset, ends[entry.Lane]))
+			cut(entry, min(entry.Offset, ends[entry.Strand()]))
 		}
 		s.startRoutine(c)
 	}

@@ -25,7 +25,7 @@ func (g *group) followBounds(env Env) {
 	}
 	slices.SortStableFunc(bounds.Rejections, func(a, b *wire.VotedRejection) int { return cmp.Compare(a.Offset, b.Offset) })
 	for _, r := range bounds.Rejections {
-		if s, exists := strandNamed(g, r.Lane); exists { // unless the group never began
+		if s, exists := strandNamed(g, r.Strand()); exists { // unless the group never began
 			s.Voted = append(s.Voted, r)
 		}
 	}
@@ -80,7 +80,7 @@ func (g *group) passRejected(env Env, s strand) bool {
 	s.Committed, l.Stalls = r.Offset+1, 0
 	dropCommittedMarks(s.GroupLaneState)
 	restartAge(env, l)
-	if move := g.moves[r.Lane]; move != nil {
+	if move := g.moves[r.Strand()]; move != nil {
 		move.From, move.To = s.Committed, s.Committed
 	}
 	return true

@@ -49,7 +49,7 @@ func (gs *Groups) noteDebts(env Env, seat wire.Seat, until int64, encoded []byte
 		}
 		g, recent := s.group, lengthened(debt.Recent, len(debt.Lanes))
 		for i, name := range debt.Lanes {
-			l, exists := strandNamed(g, name)
+			l, exists := strandNamed(g, wire.Strand(name))
 			if !exists || l.whole.Owner != s.Id {
 				continue
 			}

@@ -47,7 +47,7 @@ func failed(v *wire.LaneVerdict) bool { return v.Code != wire.LaneVerdict_ACCEPT
 func (g *group) requireStarts(commit *wire.Commit, starts []uint64, verdicts []*wire.LaneVerdict) {
 	for i, v := range verdicts {
 		if !failed(v) || v.Code == wire.LaneVerdict_BACKWARD {
-			if l, _ := strandNamed(g, commit.Lanes[i].Lane); l.Committed != starts[i] {
+			if l, _ := strandNamed(g, commit.Lanes[i].Strand()); l.Committed != starts[i] {
 				verdicts[i] = &wire.LaneVerdict{Code: wire.LaneVerdict_WRONG_START, From: l.Committed}
 			}
 		}

@@ -99,11 +99,11 @@ type group struct {
 
 	spells spells
 
-	unsettled bool                         // workers, owners or standings changed in this block
-	changed   bool                         // the version must rise
-	moves     map[uint32]*wire.GroupRecord // by strand, of the lanes that lost their owner in this block
-	touched   map[wire.WorkerID]bool       // workers whose assignment changed in this block
-	traffic   *traffic                     // set from a review until the lanes are planned, if loads may move any
+	unsettled bool                              // workers, owners or standings changed in this block
+	changed   bool                              // the version must rise
+	moves     map[wire.Strand]*wire.GroupRecord // by strand, of the lanes that lost their owner in this block
+	touched   map[wire.WorkerID]bool            // workers whose assignment changed in this block
+	traffic   *traffic                          // set from a review until the lanes are planned, if loads may move any
 }
 
 // New returns the state of a new cluster.
@@ -156,7 +156,7 @@ func Restore(snapshot *wire.GroupsSnapshot) (*Groups, error) {
 }
 
 func (gs *Groups) index(state *wire.GroupState) *group {
-	g := &group{GroupState: state, all: gs, topics: lane.TopicsOf(state), moves: map[uint32]*wire.GroupRecord{}, touched: map[wire.WorkerID]bool{}, spells: spells{}}
+	g := &group{GroupState: state, all: gs, topics: lane.TopicsOf(state), moves: map[wire.Strand]*wire.GroupRecord{}, touched: map[wire.WorkerID]bool{}, spells: spells{}}
 	gs.groups = append(gs.groups, g)
 	g.sortLanes()
 	return g

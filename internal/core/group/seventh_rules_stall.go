@@ -28,7 +28,7 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 		lanes[number] = stall.Lane{
 			Limited: owner != nil && owner.Proven > 0,
 			Clock:   l.Clock, Worker: l.Owner, Member: int(l.Member), WorkerSince: l.OwnerSince, MemberSince: l.MemberSince,
-			Vacant: l.Owner == 0 && g.moves[uint32(number)] == nil, Asked: l.Moving == wire.Cause_CAUSE_STALL, InTurns: len(l.Turns) > 0, Offer: offerOf(g, env, l),
+			Vacant: l.Owner == 0 && g.moves[strandAt(g, 0, number).name] == nil, Asked: l.Moving == wire.Cause_CAUSE_STALL, InTurns: len(l.Turns) > 0, Offer: offerOf(g, env, l),
 			Age: age(env, l), Lag: lag(env, l), Backlog: backlog(l), Arrived: f.arrived[number],
 			Committed: f.committed[number], Load: l.Load, Progress: l.Progress,
 		}

@@ -19,7 +19,7 @@ type strand struct {
 	*wire.GroupLaneState
 	whole *wire.GroupLaneState
 	id    lane.ID
-	name  uint32 // in messages
+	name  wire.Strand // in messages
 }
 
 func strandAt(g *group, place, number int) strand {
@@ -28,7 +28,7 @@ func strandAt(g *group, place, number int) strand {
 }
 
 // strandNamed takes an untrusted name.
-func strandNamed(g *group, name uint32) (_ strand, exists bool) {
+func strandNamed(g *group, name wire.Strand) (_ strand, exists bool) {
 	place, number := lane.PlaceOf(name), int(lane.NumberOf(name))
 	if place >= len(g.topics) || number >= len(g.Lanes) {
 		return strand{}, false
@@ -129,11 +129,11 @@ func failTogether(commit *wire.Commit, verdicts []*wire.LaneVerdict) {
 	codes := map[uint32]wire.LaneVerdict_Code{}
 	for i, v := range verdicts {
 		if failed(v) {
-			codes[lane.NumberOf(commit.Lanes[i].Lane)] = v.Code
+			codes[lane.NumberOf(commit.Lanes[i].Strand())] = v.Code
 		}
 	}
 	for i, v := range verdicts {
-		if code, fails := codes[lane.NumberOf(commit.Lanes[i].Lane)]; fails && !failed(v) {
+		if code, fails := codes[lane.NumberOf(commit.Lanes[i].Strand())]; fails && !failed(v) {
 			verdicts[i] = &wire.LaneVerdict{Code: code}
 		}
 	}
@@ -141,9 +141,9 @@ func failTogether(commit *wire.Commit, verdicts []*wire.LaneVerdict) {
 
 // releases reports whether a commit's entry is the one that releases its lane, which is the last that names any of its strands.
 func releases(g *group, commit *wire.Commit, c *wire.LaneCommit) bool {
-	for place := lane.PlaceOf(c.Lane) + 1; c.Release && place < len(g.topics); place++ {
-		name := lane.Strand(place, lane.NumberOf(c.Lane))
-		if _, named := slices.BinarySearchFunc(commit.Lanes, name, func(c *wire.LaneCommit, name uint32) int { return cmp.Compare(c.Lane, name) }); named {
+	for place := lane.PlaceOf(c.Strand()) + 1; c.Release && place < len(g.topics); place++ {
+		name := lane.Strand(place, lane.NumberOf(c.Strand()))
+		if _, named := slices.BinarySearchFunc(commit.Lanes, name, func(c *wire.LaneCommit, name wire.Strand) int { return cmp.Compare(c.Strand(), name) }); named {
 			return false
 		}
 	}
@@ -158,7 +158,7 @@ func credited(g *group, commit *wire.Commit, verdicts []*wire.LaneVerdict) iter.
 			if g.topics.Several() {
 				own = slices.Clone(verdicts)
 				for i, c := range commit.Lanes {
-					if lane.PlaceOf(c.Lane) != place {
+					if lane.PlaceOf(c.Strand()) != place {
 						own[i] = &noVerdict
 					}
 				}

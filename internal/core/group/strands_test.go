@@ -41,7 +41,7 @@ func joinNaming(f *fixture, member wire.MemberID, more ...wire.TopicID) (*client
 }
 
 func strandTo(place int, number uint32, offset uint64) *wire.LaneCommit {
-	return &wire.LaneCommit{Lane: lane.Strand(place, number), Epoch: 1, Offset: offset}
+	return &wire.LaneCommit{Lane: uint32(lane.Strand(place, number)), Epoch: 1, Offset: offset}
 }
 
 func committedIn(f *fixture) (offsets []uint64) {
@@ -66,8 +66,8 @@ func TestALanesStrandsAreCommittedTogetherOrNotAtAll(t *testing.T) {
 	if got := committedIn(f); !slices.Equal(got, []uint64{0, 20, 0, 30}) {
 		t.Errorf("the offsets are %v", got)
 	}
-	for _, name := range []uint32{lane.Strand(2, 0), lane.Strand(1, 2)} {
-		if result, _ := f.commit(owner, f.vouched(owner, &wire.LaneCommit{Lane: name, Epoch: 1})); result.Lanes[0].Code != wire.LaneVerdict_INVALID {
+	for _, name := range []wire.Strand{lane.Strand(2, 0), lane.Strand(1, 2)} {
+		if result, _ := f.commit(owner, f.vouched(owner, &wire.LaneCommit{Lane: uint32(name), Epoch: 1})); result.Lanes[0].Code != wire.LaneVerdict_INVALID {
 			t.Errorf("strand %x got %v", name, result)
 		}
 	}

@@ -168,7 +168,7 @@ func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts
 		verdict := verdicts[i]
 		if verdict.Code == wire.LaneVerdict_ACCEPTED && c.Release {
 			needed += entryBytes
-			if releases(g, commit, c) && g.Lanes[lane.NumberOf(c.Lane)].Moving == wire.Cause_CAUSE_NONE && !s.Leaving && !commit.Leaving {
+			if releases(g, commit, c) && g.Lanes[lane.NumberOf(c.Strand())].Moving == wire.Cause_CAUSE_NONE && !s.Leaving && !commit.Leaving {
 				moves += moveBytes
 			}
 		}

@@ -27,7 +27,10 @@ type vouchers struct {
 	ranges  map[voucherKey][]*wire.VouchedRange
 }
 
-type voucherKey struct{ broker, lane uint32 }
+type voucherKey struct {
+	broker uint32
+	strand wire.Strand
+}
 
 // open reads the vouchers up to the first bad one. None needs more than a range for each lane.
 func (v *vouchers) open() {
@@ -60,14 +63,14 @@ func (v *vouchers) keep(broker uint32, voucher *wire.Voucher) {
 		return
 	}
 	for _, r := range voucher.Ranges {
-		if key := (voucherKey{broker, r.Lane}); len(v.ranges[key]) < rangesPerLane {
+		if key := (voucherKey{broker, r.Strand()}); len(v.ranges[key]) < rangesPerLane {
 			v.ranges[key] = append(v.ranges[key], r)
 		}
 	}
 }
 
 // cover reports whether each offset in [from, to) is vouched by f+1 distinct brokers.
-func (v *vouchers) cover(lane uint32, epoch, from, to uint64) bool {
+func (v *vouchers) cover(strand wire.Strand, epoch, from, to uint64) bool {
 	if from < to && v.ranges == nil {
 		v.open()
 	}
@@ -75,7 +78,7 @@ func (v *vouchers) cover(lane uint32, epoch, from, to uint64) bool {
 		// How far each broker vouches, from here on without a gap.
 		reach := slices.Repeat([]uint64{from}, int(v.env.Cluster.Seats()))
 		for broker := range reach {
-			for _, r := range v.ranges[voucherKey{uint32(broker), lane}] {
+			for _, r := range v.ranges[voucherKey{uint32(broker), strand}] {
 				if r.Epoch == epoch && r.From <= from {
 					reach[broker] = max(reach[broker], r.To)
 				}

@@ -112,8 +112,8 @@ func restartAge(env Env, l *wire.GroupLaneState) {
 }
 
 // births returns, for each strand of a parent, the offsets that its children wait for, in rising order.
-func (g *group) births() map[uint32][]uint64 {
-	births := map[uint32][]uint64{}
+func (g *group) births() map[wire.Strand][]uint64 {
+	births := map[wire.Strand][]uint64{}
 	for _, l := range g.unborn {
 		for place := range g.topics {
 			b := partAt(l, place).Birth

@@ -26,8 +26,8 @@ func PartsOf(g *wire.Group) []*wire.Group {
 		}
 		own := &wire.GroupBounds{Until: cut(bounds.Until)}
 		for _, r := range bounds.Rejections {
-			if lane.PlaceOf(r.Lane) == place {
-				own.Rejections = append(own.Rejections, &wire.VotedRejection{Lane: lane.NumberOf(r.Lane), Offset: r.Offset, Reason: r.Reason})
+			if lane.PlaceOf(r.Strand()) == place {
+				own.Rejections = append(own.Rejections, &wire.VotedRejection{Lane: lane.NumberOf(r.Strand()), Offset: r.Offset, Reason: r.Reason})
 			}
 		}
 		part := proto.CloneOf(g)
@@ -96,7 +96,7 @@ func checkGroupTopics(c *Cluster, g *wire.Group) error {
 	if len(g.Start)%len(topics) != 0 || len(bounds.Until)%len(topics) != 0 {
 		return errors.New("its start and its end need as many offsets for each of its topics")
 	}
-	if slices.ContainsFunc(bounds.Rejections, func(r *wire.VotedRejection) bool { return lane.PlaceOf(r.Lane) >= len(topics) }) {
+	if slices.ContainsFunc(bounds.Rejections, func(r *wire.VotedRejection) bool { return lane.PlaceOf(r.Strand()) >= len(topics) }) {
 		return errors.New("a rejection is of none of its topics")
 	}
 	return within("rejections", len(bounds.Rejections), 0, MaxVotedRejections)

@@ -15,13 +15,15 @@ const MaxGroupTopics = 8
 const placeShift = 16
 
 // Strand names the part of a group's lane that is of the topic at some place in its list.
-func Strand(place int, number uint32) uint32 { return uint32(place)<<placeShift | number }
+func Strand(place int, number uint32) wire.Strand {
+	return wire.Strand(uint32(place)<<placeShift | number)
+}
 
 // PlaceOf returns that of a strand's topic.
-func PlaceOf(strand uint32) int { return int(strand >> placeShift) }
+func PlaceOf(strand wire.Strand) int { return int(strand >> placeShift) }
 
 // NumberOf returns that of a strand's lane.
-func NumberOf(strand uint32) uint32 { return strand & (1<<placeShift - 1) }
+func NumberOf(strand wire.Strand) uint32 { return uint32(strand) & (1<<placeShift - 1) }
 
 // Topics lists those of a group. Within one block, the events of an earlier one come first.
 type Topics []wire.TopicID
@@ -73,7 +75,7 @@ func (t Topics) SameSet(other Topics) bool {
 }
 
 // Lane returns the one that an untrusted strand names. If it names none, the topic is 0.
-func (t Topics) Lane(strand uint32) ID {
+func (t Topics) Lane(strand wire.Strand) ID {
 	if PlaceOf(strand) >= len(t) {
 		return ID{Number: NumberOf(strand)}
 	}
@@ -81,10 +83,10 @@ func (t Topics) Lane(strand uint32) ID {
 }
 
 // StrandOf undoes Lane. The topic must be among them.
-func (t Topics) StrandOf(id ID) uint32 { return Strand(slices.Index(t, id.Topic), id.Number) }
+func (t Topics) StrandOf(id ID) wire.Strand { return Strand(slices.Index(t, id.Topic), id.Number) }
 
 // StrandOfRecord returns what a worker's commit calls the lane of a record.
-func StrandOfRecord(r *wire.GroupRecord) uint32 {
+func StrandOfRecord(r *wire.GroupRecord) wire.Strand {
 	return Strand(max(slices.Index(r.Topics, r.Topic), 0), r.Lane)
 }
 

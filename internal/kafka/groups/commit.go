@@ -6,6 +6,7 @@ import (
 	"time"
 
 	strands "github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 const (
@@ -97,7 +98,7 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 	switch {
 	case order.Behind && !l.fetched:
 		// Only a tool does that. A consumer's commits may come out of order, and it may seek back.
-		return Order{}, fmt.Errorf("%w, and that of lane %d is %d", ErrRewind, strands.NumberOf(uint32(number)), l.Committed)
+		return Order{}, fmt.Errorf("%w, and that of lane %d is %d", ErrRewind, strands.NumberOf(wire.Strand(number)), l.Committed)
 	case offset <= missing:
 		return order, nil
 	case l.refusedAt == nil || *l.refusedAt < l.Committed:
@@ -119,7 +120,7 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 		return order, nil
 	}
 	c.SendBack(now, number)
-	return Order{}, fmt.Errorf("%w, from offset %d of lane %d: %s", ErrSkip, missing, strands.NumberOf(uint32(number)), why)
+	return Order{}, fmt.Errorf("%w, from offset %d of lane %d: %s", ErrSkip, missing, strands.NumberOf(wire.Strand(number)), why)
 }
 
 // Handled returns how many more events the client's commits have named since the last call, even if they came too late.

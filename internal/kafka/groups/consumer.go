@@ -18,6 +18,7 @@ import (
 	"time"
 
 	strands "github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Consumer is one member of a Kafka group.
@@ -95,7 +96,7 @@ func (c *Consumer) inEveryTopic(l *lane, holds func(*lane) bool) bool {
 		return holds(l)
 	}
 	for place := range c.topics {
-		if other := c.lanes[int32(strands.Strand(place, strands.NumberOf(uint32(l.Lane))))]; other == nil || !holds(other) {
+		if other := c.lanes[int32(strands.Strand(place, strands.NumberOf(wire.Strand(l.Lane))))]; other == nil || !holds(other) {
 			return false
 		}
 	}

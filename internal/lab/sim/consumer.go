@@ -109,14 +109,15 @@ func (r *run) addReader() {
 			if !errors.Is(err, client.ErrTrimmed) || r.plan.retention == ampleRetention {
 				r.violate(Progress, "the reader failed: %v", err)
 			}
-		}).Open(number, 0, r.rand.Uint64N(uint64(len(r.delivered[number]))+1))
+		}).Open(fetch.SoleStrand(number), 0, r.rand.Uint64N(uint64(len(r.delivered[number]))+1))
 	})
 }
 
 // follow returns a fetcher that hands on events as soon as it has them.
 func (r *run) follow(c *client.Client, topic wire.TopicID, take func(number uint32, first uint64, events []fetch.Event), failed func(error)) (f *fetch.Fetcher) {
-	return fetch.New(fetch.Config{Client: c, Topic: topic, Copies: r.plan.copies, Failed: func(_ uint32, err error) { failed(err) }, Ready: func(number uint32) {
-		first, events := f.Take(number)
+	return fetch.New(fetch.Config{Client: c, Topic: topic, Copies: r.plan.copies, Failed: func(_ wire.Strand, err error) { failed(err) }, Ready: func(strand wire.Strand) {
+		number := lane.NumberOf(strand)
+		first, events := f.Take(strand)
 		take(number, first, events)
 	}})
 }

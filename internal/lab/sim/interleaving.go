@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/worker"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/check"
 )
 
@@ -20,7 +21,7 @@ type interleaving struct {
 
 type matchedRow struct {
 	row            int64
-	strand         uint32
+	strand         wire.Strand
 	offset, height uint64
 	// When a call first had it, and when one first succeeded with it.
 	calledAt, finishedAt time.Duration
@@ -49,7 +50,7 @@ func (o *interleaving) begin(number uint32, epoch uint64) *matchedTenure {
 }
 
 // called leaves out the rows that are rejected, since no call succeeds with them.
-func (o *interleaving) called(t *matchedTenure, strand uint32, call worker.Call, now time.Duration) {
+func (o *interleaving) called(t *matchedTenure, strand wire.Strand, call worker.Call, now time.Duration) {
 	var rows []*matchedRow
 	for i, e := range call.Events {
 		row := e.Event.Timestamp()

@@ -189,7 +189,7 @@ func (m *matching) handle(call worker.Call) error {
 	for i, e := range call.Events {
 		switch row, offset := e.Event.Timestamp(), call.Offset+uint64(i); {
 		case row == poisonRow:
-			m.poison = &wire.VotedRejection{Lane: lane.Strand(m.places[row], call.Lane), Offset: offset, Reason: "stuck"}
+			m.poison = &wire.VotedRejection{Lane: uint32(lane.Strand(m.places[row], call.Lane)), Offset: offset, Reason: "stuck"}
 			return errInjected
 		case passedOver(row):
 			return &worker.Rejection{Offset: offset, Reason: "no such order"}

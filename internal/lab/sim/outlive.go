@@ -175,7 +175,7 @@ func (o *outliving) work(n *node, c *client.Client) {
 func (o *outliving) read(n *node, c *client.Client) {
 	process := n.process
 	take := func(_ uint32, _ uint64, events []fetch.Event) { o.given(process, events) }
-	o.follow(c, identitytest.TopicID, take, func(err error) { o.stopped(process, err) }).Open(o.rand.Uint32N(o.plan.lanes), 0, 0)
+	o.follow(c, identitytest.TopicID, take, func(err error) { o.stopped(process, err) }).Open(fetch.SoleStrand(o.rand.Uint32N(o.plan.lanes)), 0, 0)
 }
 
 func (o *outliving) given(process *simhost.Process, events []fetch.Event) (rows []rowID) {

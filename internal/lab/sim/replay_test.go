@@ -34,7 +34,7 @@ func replayOfAll(l *load, rate int, upset func()) []figure {
 		}, func(err error) { l.violate(Progress, "the replay failed: %v", err) })
 		for number := range l.lanes {
 			tenures[number] = l.history.Tenure(check.Owner{Lane: number, Worker: "the replay"})
-			f.Open(number, 0, 0)
+			f.Open(fetch.SoleStrand(number), 0, 0)
 		}
 	})
 	l.After(time.Second/2, upset)

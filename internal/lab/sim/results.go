@@ -118,7 +118,7 @@ func (r *run) readResults() (all []attempt) {
 	}, func(err error) { r.violate(Progress, "reading the results: %v", client.Cause(err)) })
 	defer fetcher.Close()
 	for number := range r.plan.lanes {
-		fetcher.Open(number, 0, 0)
+		fetcher.Open(fetch.SoleStrand(number), 0, 0)
 	}
 	if !r.runUntil(calmLimit, func() bool { return slices.Equal(read, ends) }) {
 		r.violate(Progress, "the results end at %v, and are read up to %v", ends, read)

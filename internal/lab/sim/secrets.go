@@ -300,12 +300,12 @@ func (s *secrets) read(n *node, c *client.Client, member wire.MemberID) {
 		}
 		fetcher = fetch.New(fetch.Config{
 			Client: c, Topic: secretsTopic, Copies: r.plan.copies,
-			Ready: func(uint32) {
+			Ready: func(wire.Strand) {
 				if len(waiting) == 0 {
 					open(nil)
 				}
 			},
-			Failed: func(_ uint32, err error) {
+			Failed: func(_ wire.Strand, err error) {
 				if process.Kill(); !errors.Is(err, client.ErrTrimmed) {
 					r.violate(Progress, "%s failed: %v", n.Address, err)
 				}

@@ -112,6 +112,6 @@ func (r *run) addTrespasser() {
 		})
 		observer := worker.Observer{Granted: func(*worker.Lane) { got("own a lane") }}
 		worker.Run(worker.Config{Client: c, Group: identitytest.Group, Name: "trespasser", Observer: observer}, 1, func(worker.Call, func(error)) func(wire.Cause) { return nil })
-		fetch.New(fetch.Config{Client: c, Topic: identitytest.TopicID, Ready: func(uint32) { got("read") }, Failed: func(uint32, error) {}}).Open(0, 0, 0)
+		fetch.New(fetch.Config{Client: c, Topic: identitytest.TopicID, Ready: func(wire.Strand) { got("read") }, Failed: func(wire.Strand, error) {}}).Open(0, 0, 0)
 	})
 }

@@ -112,9 +112,9 @@ type Receipt struct {
 }
 
 // NewReceipt starts the receipt of a worker's subscription.
-func NewReceipt(hello *wire.FeedHello, lane uint32, epoch, from uint64) *Receipt {
+func NewReceipt(hello *wire.FeedHello, strand wire.Strand, epoch, from uint64) *Receipt {
 	b := le.AppendUint64([]byte{byte(proof.KindReceipt)}, hello.GetWorker())
-	b = le.AppendUint64(le.AppendUint64(le.AppendUint32(b, lane), epoch), from)
+	b = le.AppendUint64(le.AppendUint64(le.AppendUint32(b, uint32(strand)), epoch), from)
 	b = append(le.AppendUint32(b, uint32(len(hello.GetGroup()))), hello.GetGroup()...)
 	r := &Receipt{running: sha256.New()}
 	r.running.Write(b)

@@ -47,6 +47,6 @@ func OpenEnds(topics lane.Topics, p *wire.FeedPart) (e Ends, ok bool) {
 	for place := range topics {
 		e.Offsets[place] = le.Uint64(p.Ends[8*(1+place):])
 	}
-	leaf := EndsLeaf(topics, lane.NumberOf(p.Lane), p.Ends)
+	leaf := EndsLeaf(topics, lane.NumberOf(p.Strand()), p.Ends)
 	return e, bytes.HasPrefix(p.Path.GetSiblings(), leaf[:])
 }

@@ -36,9 +36,9 @@ func (h *Heads) Add(topics lane.Topics, down *wire.FeedDown) {
 			p.Path = &wire.Path{}
 		}
 		p.Path.Turns, p.Path.Siblings = 0, p.Path.Siblings[:0]
-		leaf := lane.Head{End: p.End, Chain: proof.Hash(p.Chain)}.Leaf(topics.Lane(p.Lane))
+		leaf := lane.Head{End: p.End, Chain: proof.Hash(p.Chain)}.Leaf(topics.Lane(p.Strand()))
 		if topics.Several() {
-			ends := EndsLeaf(topics, lane.NumberOf(p.Lane), p.Ends)
+			ends := EndsLeaf(topics, lane.NumberOf(p.Strand()), p.Ends)
 			leaf, p.Path.Siblings = proof.Pair(leaf, ends), append(p.Path.Siblings, ends[:]...)
 		}
 		h.leaves = append(h.leaves, leaf)

@@ -258,9 +258,9 @@ func (e *Event) verifyRequests(c *identity.Cluster, requests [][]byte, pages []*
 	return nil
 }
 
-func (e *Event) rejectedIn(request *identity.Request, strand uint32) bool {
+func (e *Event) rejectedIn(request *identity.Request, strand wire.Strand) bool {
 	return slices.ContainsFunc(request.Body.GetGroup().GetCommit().GetLanes(), func(l *wire.LaneCommit) bool {
-		return l.Lane == strand && slices.ContainsFunc(l.Rejections, func(x *wire.Rejection) bool { return x.Covers(e.Offset) })
+		return l.Strand() == strand && slices.ContainsFunc(l.Rejections, func(x *wire.Rejection) bool { return x.Covers(e.Offset) })
 	})
 }
 
@@ -275,7 +275,7 @@ func OpenRequest(c *identity.Cluster, encoded []byte) (*identity.Request, error)
 
 func says(request *identity.Request, r *wire.GroupRecord) bool {
 	commit := request.Body.GetGroup().GetCommit()
-	i := slices.IndexFunc(commit.GetLanes(), func(l *wire.LaneCommit) bool { return l.Lane == lane.StrandOfRecord(r) && l.Epoch == r.Epoch })
+	i := slices.IndexFunc(commit.GetLanes(), func(l *wire.LaneCommit) bool { return l.Strand() == lane.StrandOfRecord(r) && l.Epoch == r.Epoch })
 	if i < 0 || commit.Worker != r.Worker || uint32(request.Peer.Member) != r.Member {
 		return false
 	}

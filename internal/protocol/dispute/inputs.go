@@ -27,7 +27,7 @@ func (e *Event) Inputs() (inputs []*wire.GroupRecord) {
 		within, _ := slices.BinarySearch(indexes, end)
 		if indexes = indexes[within:]; within > 0 && run.Lane < uint64(min(len(commit.GetLanes()), len(emission.From))) && !slices.Contains(listed, run.Lane) {
 			l := commit.Lanes[run.Lane]
-			id := lane.TopicsOf(emission).Lane(l.Lane)
+			id := lane.TopicsOf(emission).Lane(l.Strand())
 			listed = append(listed, run.Lane)
 			inputs = append(inputs, &wire.GroupRecord{Group: emission.Group, Topic: uint32(id.Topic), Worker: commit.Worker, Lane: id.Number, From: emission.From[run.Lane], To: l.Offset})
 		}

@@ -39,7 +39,7 @@ func TestAForgeryThatOneReaderSawIsKnownToAll(t *testing.T) {
 		}
 	})
 	// A worker's id makes the forger one of its first sources.
-	fetch.New(fetch.Config{Client: core, Topic: identitytest.TopicID, Worker: forger, Ready: func(uint32) {}}).Open(0, 0, 0)
+	fetch.New(fetch.Config{Client: core, Topic: identitytest.TopicID, Worker: forger, Ready: func(wire.Strand) {}}).Open(0, 0, 0)
 	c.Await("every broker names the forger", 5*time.Second, func() bool {
 		return !slices.ContainsFunc(c.Nodes, func(n *brokertest.Node) bool { return !slices.Equal(n.Broker.Status().Liars, []uint32{forger}) })
 	})

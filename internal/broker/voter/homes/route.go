@@ -93,11 +93,11 @@ func (v *Homes) findOwned(h *served) {
 }
 
 func (h *served) addOwned(want *wire.HomeWant, topics lane.Topics, grants []*wire.Grant) {
-	for _, number := range want.Lanes {
-		if _, owned := slices.BinarySearchFunc(grants, number, func(g *wire.Grant, n uint32) int { return cmp.Compare(g.Lane, n) }); owned {
-			id := topics.Lane(number)
+	for _, strand := range want.Lanes {
+		if _, owned := slices.BinarySearchFunc(grants, strand, func(g *wire.Grant, n uint32) int { return cmp.Compare(g.Lane, n) }); owned {
+			id := topics.Lane(wire.Strand(strand))
 			h.owned = append(h.owned, id)
-			if _, far := slices.BinarySearch(want.FarBehind, number); !far {
+			if _, far := slices.BinarySearch(want.FarBehind, strand); !far {
 				h.near = append(h.near, id)
 			}
 		}

@@ -76,7 +76,7 @@ func (s *script) grants(w *worker) []*wire.Grant {
 }
 
 func (s *script) end(w *worker, strand uint32) uint64 {
-	head, _ := s.last.Lanes.Head(lane.ID{Topic: lane.TopicsOf(s.State.Cluster().Group(w.group))[lane.PlaceOf(strand)], Number: lane.NumberOf(strand)})
+	head, _ := s.last.Lanes.Head(lane.ID{Topic: lane.TopicsOf(s.State.Cluster().Group(w.group))[lane.PlaceOf(wire.Strand(strand))], Number: lane.NumberOf(wire.Strand(strand))})
 	return head.End
 }
 
@@ -239,7 +239,7 @@ func (s *script) matching() {
 	trade(6)
 	grant := s.grants(first)[0]
 	s.ask(s.commit(first, &wire.Commit{Lanes: []*wire.LaneCommit{
-		{Epoch: grant.Epoch, Offset: s.end(first, 0), Release: true}, {Lane: lane.Strand(1, 0), Epoch: grant.Epoch, Offset: 999},
+		{Epoch: grant.Epoch, Offset: s.end(first, 0), Release: true}, {Lane: uint32(lane.Strand(1, 0)), Epoch: grant.Epoch, Offset: 999},
 	}}))
 	s.join(1, name, diligent)
 	trade(4)
