@@ -112,7 +112,12 @@ func (c *consumer) grantsHere() []*wire.Grant {
 	return w.Assignment.GetGrants()
 }
 
-func (s *subscription) ownedIn(grants []*wire.Grant) bool {
-	_, owned := slices.BinarySearchFunc(grants, s.strand, func(g *wire.Grant, n wire.Strand) int { return cmp.Compare(g.Strand(), n) })
-	return owned
+func (s *subscription) ownedIn(grants []*wire.Grant) bool { return grantOf(grants, s.strand) != nil }
+
+// grantOf returns nil if the strand has none.
+func grantOf(grants []*wire.Grant, strand wire.Strand) *wire.Grant {
+	if i, found := slices.BinarySearchFunc(grants, strand, func(g *wire.Grant, n wire.Strand) int { return cmp.Compare(g.Strand(), n) }); found {
+		return grants[i]
+	}
+	return nil
 }

@@ -2,8 +2,6 @@ package feed
 
 import (
 	"cmp"
-	"math"
-	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -13,7 +11,7 @@ import (
 
 // A group blames an owner only for events that it was offered, so a feed says which owners it keeps waiting.
 // A hostile one must not be able to bring that about. So a wait is no debt if the owner's credit or
-// connection held the event back, if it has just asked anew, or if its member has this source read other things.
+// connection held the event back, if it has just asked anew, or if its member has diverted the source to other things.
 
 const (
 	// A feed owes an owner whose lane it has put over owedAfter further behind. It counts no more than twice that.
@@ -52,10 +50,11 @@ func (s *subscription) notePart(cost uint64) {
 
 // noteCongestion is for what a flush has left unsent.
 func (c *consumer) noteCongestion() {
-	if c.congested() {
+	if c.setClogged(len(c.due) > 0 && c.congested()); c.clogged {
 		for _, s := range c.due {
 			s.wait.hindered = true
 		}
+		c.blocked = c.blocked || c.portions >= consumerRoom
 	}
 }
 
@@ -83,17 +82,13 @@ func (f *Feed) surveyDebts() {
 	if f.cfg.Owes == nil || f.cfg.Trust.Cluster().Rules() < identity.SeventhRules {
 		return
 	}
-	var diversions map[*account][]string
+	for _, a := range f.accounts.Values() {
+		a.surveyDiversion()
+	}
 	debts, lanes := &wire.Debts{}, 0
 	for _, c := range f.consumers {
 		debt := c.surveyWaits(passed)
 		if debt == nil || f.surveys%tellEvery != 0 && passed < lateSurvey {
-			continue
-		}
-		if diversions == nil {
-			diversions = f.diversions()
-		}
-		if slices.ContainsFunc(diversions[c.account], func(name string) bool { return name != c.hello.Group }) {
 			continue
 		}
 		if lanes > 0 && lanes+len(debt.Lanes) > toldLanes {
@@ -113,11 +108,14 @@ func (c *consumer) surveyWaits(passed time.Duration) (debt *wire.Debt) {
 		return nil
 	}
 	receptive := c.earns() && !c.congested()
+	diverted := c.blocked || c.account.diversion.found && !c.hasOwnGroup() // whose delays harm no other member
+	c.blocked = false
 	for _, grant := range c.owned {
 		s := c.subscriptions[grant.Strand()]
 		if s == nil {
 			continue
 		}
+		s.wait.hindered = s.wait.hindered || diverted && s.state != resting
 		if owed, recent := s.wait.survey(s.next, receptive && s.awaitsSource(), passed); owed {
 			if debt == nil {
 				debt = &wire.Debt{Worker: c.hello.Worker}
@@ -130,29 +128,8 @@ func (c *consumer) surveyWaits(passed time.Duration) (debt *wire.Debt) {
 }
 
 // awaitsSource reports whether the lane has a next event which this feed has yet to find, or to make room for.
+// It owes none that it has said is gone, or an owner could ask just the sources that have no archive.
 func (s *subscription) awaitsSource() bool {
-	hasCredit := s.needs == 0 && s.credit > s.spent || s.needs == math.MaxUint64 // no credit brings what is trimmed
-	return hasCredit && s.state != due && !s.atHole && s.next < s.consumer.feed.block.Lanes.End(s.lane)
-}
-
-// diversions lists, for each member, the own groups for which it awaits old events. A read that no owner needs has no name.
-func (f *Feed) diversions() map[*account][]string {
-	names := map[*account][]string{}
-	unowned := func(s *subscription) bool { return !s.owner && !s.dropped }
-	for _, c := range f.consumers {
-		var name string
-		switch {
-		case len(c.cold)+len(c.parked)+c.reading == 0:
-			continue
-		case !c.earns() || slices.ContainsFunc(c.cold, unowned) || slices.ContainsFunc(c.parked, unowned):
-		case identity.OwnerOf(c.hello.Group) != "":
-			name = c.hello.Group
-		default:
-			continue
-		}
-		if !slices.Contains(names[c.account], name) {
-			names[c.account] = append(names[c.account], name)
-		}
-	}
-	return names
+	hasCredit := s.needs == 0 && s.credit > s.spent
+	return hasCredit && s.state != due && !s.atHole && s.next < s.consumer.feed.block.Lanes.End(s.lane) && s.grantOfNext() != nil
 }

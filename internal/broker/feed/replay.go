@@ -74,7 +74,7 @@ func (c *consumer) mayReplay() bool {
 // joinsReplay is for a subscription that would read by itself. It may start one.
 func (s *subscription) joinsReplay() bool {
 	c, f := s.consumer, s.consumer.feed
-	if slot := slices.Index(f.replays[:], nil); slot >= 0 && c.mayReplay() && !s.dropped && s.wantsReplay() {
+	if slot := slices.Index(f.replays[:], nil); slot >= 0 && c.mayReplay() && s.wantsReplay() {
 		c.replay = &replay{consumer: c, slot: slot}
 		f.replays[slot] = c.replay
 		c.replay.open()

@@ -106,6 +106,7 @@ func (r *rig) append(size int, lanes ...uint32) {
 type peer struct {
 	rig        *rig
 	hello      *wire.FeedHello
+	credential *identity.Credential
 	conn       transport.Conn
 	closed     bool
 	status     *wire.FeedStatus
@@ -118,7 +119,7 @@ type peer struct {
 
 func (r *rig) dial(credential *identity.Credential, hello *wire.FeedHello) *peer {
 	hello.NewestRules = uint32(identity.NewestRules)
-	p := &peer{rig: r, hello: hello}
+	p := &peer{rig: r, hello: hello, credential: credential}
 	process := r.Machine("consumer").Start(identity.NewTrust(r.keys.Cluster), credential)
 	target := transport.Target{Address: r.keys.Cluster.Member(0).Address}
 	process.Network.Dial(process.Loop, delivery.Channel, target, func(conn transport.Conn) transport.Handler {

@@ -53,6 +53,7 @@ func (s *subscription) setOwner(owner bool) {
 	}
 	w, f := s.watchers, s.consumer.feed
 	if s.owner, s.hole = owner, (hole{}); !owner {
+		s.noteReach()
 		w.owners = slices.DeleteFunc(w.owners, func(other *subscription) bool { return other == s })
 		return
 	}

@@ -182,6 +182,14 @@ func (s *Spool) Needs(id lane.ID, offset uint64) bool {
 	return sh != nil && offset >= sh.needed
 }
 
+// Committed returns the offset below which no group needs a lane's events, or 0 if the spool has not been told.
+func (s *Spool) Committed(id lane.ID) uint64 {
+	if sh := s.shelfOf(id); sh != nil {
+		return sh.needed
+	}
+	return 0
+}
+
 // Held returns the offsets that it has of a lane. They are good until the next call of another method.
 func (s *Spool) Held(id lane.ID) lane.Ranges {
 	if sh := s.shelfOf(id); sh != nil {
