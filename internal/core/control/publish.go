@@ -15,6 +15,8 @@ const (
 	publishBurst  = 16
 	// advanceBytes bounds what a member's keys for topics that do not exist add to the history between two votes.
 	advanceBytes = 3 << 19
+	// freeBytes is what all its publications may add between two votes, from the eighth rules. Each further one takes a revocation.
+	freeBytes = 2 * advanceBytes
 	// crowdPause follows any participant's, so that a crowd cannot keep proposals from naming the next version.
 	crowdPause = 2 * time.Second
 )
@@ -51,9 +53,35 @@ func (s *State) publish(r *identity.Request, op *wire.Revoke) *wire.Refusal {
 	}
 	refusal := check(member, next.Member(member))
 	if refusal == nil {
+		refusal = s.payForPublication(member)
+	}
+	if refusal == nil {
 		s.enact(&proposal{Request: r}, next)
 	}
 	return refusal
+}
+
+// payForPublication never refuses one that shuts out a revoked reader. Only a vote makes room for more revocations.
+func (s *State) payForPublication(id wire.MemberID) *wire.Refusal {
+	if s.cluster.Rules() < identity.EighthRules {
+		return nil
+	}
+	added := 0
+	for i := len(s.history) - 1; i >= 0 && publisher(s.history[i]) != wire.NoMember && added < freeBytes; i-- {
+		if publisher(s.history[i]) == id {
+			added += len(wire.Encode(s.history[i]))
+		}
+	}
+	if added < freeBytes {
+		return nil
+	}
+	room := s.rooms.of(id)
+	if int(room.PublishedFor) >= len(s.cluster.Member(id).GetRevoked()) {
+		return wire.Refuse(wire.Refusal_LIMIT, "until the next vote, the member may publish reading keys only once for each certificate that it revokes: revoke the reader's, or have any proposal carried")
+	}
+	room.PublishedFor++
+	s.rooms = s.rooms.with(room)
+	return nil
 }
 
 // publisher returns wire.NoMember for a change that no one member made.

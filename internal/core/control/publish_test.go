@@ -8,10 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func readingKey(b byte) []byte { return bytes.Repeat([]byte{b}, 32) }
@@ -171,9 +172,49 @@ func (l *life) pass(span time.Duration) {
 func TestAMemberCanAlwaysReplaceTheKeysOfItsTopics(t *testing.T) { publishInTurn(t, 40) }
 
 func TestTheKeysOfVotedTopicsDoNotGrowTheStateWithoutBound(t *testing.T) {
-	known.Bug(t)
 	if size := len(wire.Encode(publishInTurn(t, 50).State.Snapshot())); size > 2<<20 {
 		t.Errorf("every checkpoint has %d bytes for ever", size)
+	}
+}
+
+func TestAMemberThatKeepsPublishingNeedsARevocationOrAVoteForEach(t *testing.T) {
+	l := publishInTurn(t, 50)
+	again := func() *wire.Refusal {
+		keys := identity.TopicKeys(l.State.Cluster().Member(3))
+		keys[0].Generation++
+		l.pass(10 * time.Minute)
+		return publish(l.Chain, 3, identity.EncodeTopicKeys(keys))
+	}
+	for more := 0; again() == nil; more++ {
+		if more == 20 {
+			t.Fatal("it may publish for ever")
+		}
+	}
+	if size := len(wire.Encode(l.State.Snapshot())); size > 2<<20 {
+		t.Errorf("every checkpoint has %d bytes for ever", size)
+	}
+	do(l.Chain, l.Revoke(l.Keys.Credential(3, identity.Reader)))
+	if refusal := again(); refusal != nil {
+		t.Fatalf("after a revocation it got %v", refusal)
+	}
+	restart(t, l.Chain)
+	if refusal := again(); refusal.GetCode() != wire.Refusal_LIMIT {
+		t.Fatalf("a second publication for that got %v", refusal)
+	}
+	l.vote(func(c *wire.Cluster) { c.Settings.MaxWorkers++ })
+	if refusal := again(); refusal != nil {
+		t.Errorf("after a vote it got %v", refusal)
+	}
+}
+
+func TestEveryVersionKeepsItsReadersKeysThroughASnapshot(t *testing.T) {
+	l := publishInTurn(t, 4)
+	before := l.State
+	restart(t, l.Chain)
+	for version := range before.Cluster().Version() {
+		if want, got := before.Readership(2, version+1), l.State.Readership(2, version+1); !proto.Equal(want, got) {
+			t.Errorf("version %d had %v, and has %v", version+1, want, got)
+		}
 	}
 }
 

@@ -120,7 +120,7 @@ type revocationRooms []*wire.RevocationRoom
 func (rooms revocationRooms) of(member wire.MemberID) *wire.RevocationRoom {
 	for _, room := range rooms {
 		if room.Member == uint32(member) {
-			return &wire.RevocationRoom{Member: room.Member, Inherited: room.Inherited, Drawers: room.Drawers, PublishedPaidAt: room.PublishedPaidAt, GroupsPaidAt: room.GroupsPaidAt}
+			return &wire.RevocationRoom{Member: room.Member, Inherited: room.Inherited, Drawers: room.Drawers, PublishedPaidAt: room.PublishedPaidAt, GroupsPaidAt: room.GroupsPaidAt, PublishedFor: room.PublishedFor}
 		}
 	}
 	return &wire.RevocationRoom{Member: uint32(member)}

@@ -13,10 +13,14 @@ import (
 
 // Snapshot returns the state as a message that later blocks do not change.
 func (s *State) Snapshot() *wire.ControlSnapshot {
+	return s.snapshotWith(withoutRepeatedKeys(s.history))
+}
+
+func (s *State) snapshotWith(history []*wire.AppliedChange) *wire.ControlSnapshot {
 	snapshot := &wire.ControlSnapshot{
 		Height: s.height, Term: s.term, Time: s.time, Elapsed: s.elapsed, Cluster: s.cluster.Config,
 		LastStream: uint64(s.streams.last), Used: s.used.snapshot(), Recoveries: s.recoveries, Beacon: s.beacon,
-		MembersChanges: s.MembersChanges(), ChangesPaidAt: make([]int64, s.cluster.Members()), History: slices.Clip(s.history),
+		MembersChanges: s.MembersChanges(), ChangesPaidAt: make([]int64, s.cluster.Members()), History: history,
 		RevocationRooms: s.rooms, Disks: s.disks.snapshot(), LastBlocks: s.lastBlocks, Parent: s.Instance().Parent.OrNil(),
 		Opening: s.cluster.Era().Opening, IdFloor: s.idFloor, ReadyUntil: slices.Clone(s.ready), Dictionaries: s.dictionaries, Proven: s.proven,
 		SilentRelays: s.silent,
@@ -94,7 +98,7 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 
 // Clone returns a state that judges and applies blocks as this one does.
 func (s *State) Clone() *State {
-	clone, err := Restore(s.cluster, s.Snapshot())
+	clone, err := Restore(s.cluster, s.snapshotWith(s.history))
 	if err != nil {
 		panic("control: a state's own snapshot does not fit: " + err.Error())
 	}
@@ -104,7 +108,7 @@ func (s *State) Clone() *State {
 
 func (s *State) restoreGovernance(snapshot *wire.ControlSnapshot) (err error) {
 	s.changes, s.awaited = slices.Clip(snapshot.GetMembersChanges()), slices.Clone(snapshot.GetAwaited())
-	s.history, s.beacon = slices.Clip(snapshot.GetHistory()), snapshot.GetBeacon()
+	s.history, s.beacon = withRepeatedKeys(snapshot.GetHistory()), snapshot.GetBeacon()
 	s.dictionaries = snapshot.GetDictionaries()
 	s.rooms, s.lastBlocks = snapshot.GetRevocationRooms(), snapshot.GetLastBlocks()
 	for member, paidAt := range snapshot.GetChangesPaidAt() {

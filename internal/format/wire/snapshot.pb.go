@@ -238,7 +238,7 @@ type ControlSnapshot struct {
 	MembersChanges  []*MembersChange       `protobuf:"bytes,10,rep,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"`
 	ChangesPaidAt   []int64                `protobuf:"varint,11,rep,packed,name=changes_paid_at,json=changesPaidAt,proto3" json:"changes_paid_at,omitempty"` // for each member
 	Locked          *MembersChange         `protobuf:"bytes,12,opt,name=locked,proto3" json:"locked,omitempty"`
-	History         []*AppliedChange       `protobuf:"bytes,13,rep,name=history,proto3" json:"history,omitempty"`                                        // oldest first; the first rules kept none
+	History         []*AppliedChange       `protobuf:"bytes,13,rep,name=history,proto3" json:"history,omitempty"`                                        // oldest first; the first rules kept none. One empty topic key before a change stands for those after the last
 	ReportsFrom     []uint64               `protobuf:"varint,20,rep,packed,name=reports_from,json=reportsFrom,proto3" json:"reports_from,omitempty"`     // for each broker, the least height that its reports may name
 	Awaited         []uint32               `protobuf:"varint,21,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                                // brokers that have not yet reported under their new keys
 	Clock           *ClockSnapshot         `protobuf:"bytes,22,opt,name=clock,proto3" json:"clock,omitempty"`                                            // none under the first rules
@@ -569,6 +569,7 @@ type RevocationRoom struct {
 	Drawers         [][]byte               `protobuf:"bytes,3,rep,name=drawers,proto3" json:"drawers,omitempty"`                                           // for each entry taken from the reserve, the key of the admin that took it
 	PublishedPaidAt int64                  `protobuf:"varint,4,opt,name=published_paid_at,json=publishedPaidAt,proto3" json:"published_paid_at,omitempty"` // elapsed time at which the member's publications of topic keys stop counting
 	GroupsPaidAt    int64                  `protobuf:"varint,5,opt,name=groups_paid_at,json=groupsPaidAt,proto3" json:"groups_paid_at,omitempty"`          // when its changes of its own groups stop counting
+	PublishedFor    uint32                 `protobuf:"varint,6,opt,name=published_for,json=publishedFor,proto3" json:"published_for,omitempty"`            // from the eighth rules, how many of its revocations have each paid for a publication
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -634,6 +635,13 @@ func (x *RevocationRoom) GetPublishedPaidAt() int64 {
 func (x *RevocationRoom) GetGroupsPaidAt() int64 {
 	if x != nil {
 		return x.GroupsPaidAt
+	}
+	return 0
+}
+
+func (x *RevocationRoom) GetPublishedFor() uint32 {
+	if x != nil {
+		return x.PublishedFor
 	}
 	return 0
 }
@@ -1916,13 +1924,14 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\"\n" +
 	"\x04room\x18\x03 \x01(\x0e2\x0e.tallylog.RoomR\x04room\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"\xb2\x01\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"\xd7\x01\n" +
 	"\x0eRevocationRoom\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
 	"\tinherited\x18\x02 \x01(\rR\tinherited\x12\x18\n" +
 	"\adrawers\x18\x03 \x03(\fR\adrawers\x12*\n" +
 	"\x11published_paid_at\x18\x04 \x01(\x03R\x0fpublishedPaidAt\x12$\n" +
-	"\x0egroups_paid_at\x18\x05 \x01(\x03R\fgroupsPaidAt\"\xe4\x01\n" +
+	"\x0egroups_paid_at\x18\x05 \x01(\x03R\fgroupsPaidAt\x12#\n" +
+	"\rpublished_for\x18\x06 \x01(\rR\fpublishedFor\"\xe4\x01\n" +
 	"\rClockSnapshot\x12\x16\n" +
 	"\x06steady\x18\x01 \x01(\x03R\x06steady\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x03R\asettled\x12\x1b\n" +
