@@ -17,7 +17,8 @@ func (gs *Groups) Emit(env Env, request *identity.Request, session wire.SessionI
 	if s == nil || e == nil || wire.SessionID(e.Session) != session || e.Group != s.group.Name || e.Topic != s.group.Topic || !accountsFor(commit, e, events) {
 		return nil, false
 	}
-	if g := s.group; g.topics.Several() && (!bytes.Equal(e.MoreTopics, g.MoreTopics) || events > 0 && e.ResultRuns() == nil) {
+	// A proof has only the emission's word for whether its runs count.
+	if g := s.group; (g.topics.Several() || env.eighthRules()) && (!bytes.Equal(e.MoreTopics, g.MoreTopics) || events > 0 && e.ResultRuns() == nil) {
 		return nil, false
 	}
 	result, refusal := gs.commitLanes(env, request, commit, e)

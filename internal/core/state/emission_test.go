@@ -99,6 +99,7 @@ func TestResultsAndTheirCommitTakeEffectTogetherOrNotAtAll(t *testing.T) {
 		"another worker":            func(c parts) { c.Worker++ },
 		"another group":             func(c parts) { c.Emission.Group = "other" },
 		"another topic":             func(c parts) { c.Emission.Topic++ },
+		"a topic more":              func(c parts) { c.Emission.MoreTopics = []byte{1} },
 		"a result of no lane":       func(c parts) { c.Emission.Results[0] = 0 },
 		"a missing start":           func(c parts) { c.Emission.From = c.Emission.From[:1] },
 		"no emission":               func(c parts) { c.Emission.Reset() },

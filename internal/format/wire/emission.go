@@ -14,13 +14,18 @@ func (c *Commit) OpenEmission() *Emission {
 // Run is some consecutive results, and the index of the commit's lane that they came of.
 type Run struct{ Lane, Results uint64 }
 
+// LaneRuns are those of a group of one topic, whose results come lane by lane.
+func (e *Emission) LaneRuns() (runs []Run) {
+	for i, count := range e.GetResults() {
+		runs = append(runs, Run{uint64(i), uint64(count)})
+	}
+	return runs
+}
+
 // ResultRuns accounts for a batch's events in order. It returns nil if an untrusted emission's runs do not add up to its counts.
 func (e *Emission) ResultRuns() (runs []Run) {
 	if len(e.GetMoreTopics()) == 0 {
-		for i, count := range e.GetResults() {
-			runs = append(runs, Run{uint64(i), uint64(count)})
-		}
-		return runs
+		return e.LaneRuns()
 	}
 	left := slices.Clone(e.Results)
 	for pair := range slices.Chunk(UnpackIDs(e.Runs), 2) {

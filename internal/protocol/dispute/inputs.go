@@ -20,9 +20,13 @@ func (e *Event) Inputs() (inputs []*wire.GroupRecord) {
 	}
 	commit := request.GetGroup().GetCommit()
 	emission, indexes := commit.OpenEmission(), indexesIn(e.Facts, e.Event)
+	runs := emission.ResultRuns()
+	if runs == nil { // before the eighth rules, a group of one topic took a result whatever other topics it named
+		runs = emission.LaneRuns()
+	}
 	var end uint64
 	var listed []uint64
-	for _, run := range emission.ResultRuns() {
+	for _, run := range runs {
 		end += run.Results
 		within, _ := slices.BinarySearch(indexes, end)
 		if indexes = indexes[within:]; within > 0 && run.Lane < uint64(min(len(commit.GetLanes()), len(emission.From))) && !slices.Contains(listed, run.Lane) {
