@@ -19,6 +19,8 @@ const (
 	Lifetime = 10 * time.Second
 	// MaxRequestBytes bounds a request's body and certificate together.
 	MaxRequestBytes = 512 << 10
+	// maxListBytes bounds, from the eighth rules, a field that execution unpacks into numbers. It has room for every lane.
+	maxListBytes = 4 * identity.MaxLanes
 
 	// A block takes no more of a member's requests once it has this many, or this weight.
 	shareRequests = 128
@@ -86,7 +88,14 @@ func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusa
 	if !r.Peer.Roles.Has(roles) {
 		return wire.Refuse(wire.Refusal_DENIED, "this operation needs a certificate with the role %v", roles)
 	}
+	if hasLongList(c.Rules(), r.Body) {
+		return wire.Refuse(wire.Refusal_INVALID, "a list of topics or lanes may have at most %d bytes: name each once", maxListBytes)
+	}
 	return nil
+}
+
+func hasLongList(rules identity.Rules, r *wire.Request) bool {
+	return rules >= identity.EighthRules && max(len(r.GetRenewProducer().GetAwaitedTopics()), len(r.GetWriter()), len(r.GetGroup().GetPause())) > maxListBytes
 }
 
 // authentic reports whether a request that was opened under some version of the
@@ -101,22 +110,32 @@ func requestSize(r *identity.Request) int {
 }
 
 // footprint is about the memory that a request takes. An entry of two bytes on the wire
-// can decode to a whole struct.
+// can decode to a whole struct, and a number of one byte to eight.
 func footprint(r *identity.Request) int {
 	commit, next := r.Body.GetGroup().GetCommit(), r.Body.GetPropose().GetNext()
 	entries := len(commit.GetLanes()) + len(commit.GetVouchers()) + len(r.Body.GetRevoke().GetSerials()) +
-		len(next.GetMembers()) + len(next.GetTopics()) + len(next.GetGroups())
+		len(r.Body.GetPropose().GetDictionaries()) + len(next.GetMembers()) + len(next.GetTopics()) + len(next.GetGroups())
 	for _, m := range next.GetMembers() {
-		entries += len(m.GetStores())
+		entries += len(m.GetStores()) + len(m.GetRevoked()) + len(m.GetTopicKeys())
 	}
 	for _, lane := range commit.GetLanes() {
 		entries += len(lane.GetRejections())
 	}
-	return 2*requestSize(r) + 128*entries
+	numbers := len(r.Body.GetGroup().GetSilence().GetWorkers()) + len(r.Body.GetPropose().GetWithout())
+	for _, t := range next.GetTopics() {
+		numbers += len(t.GetWriters()) + len(t.GetReaders())
+	}
+	for _, g := range next.GetGroups() {
+		numbers += len(g.GetMembers()) + len(g.GetStart())
+	}
+	return 2*requestSize(r) + 128*entries + 8*numbers
 }
 
 // weight is a request's size, plus a charge for a large answer or for much work.
 func (s *State) weight(r *identity.Request) int {
+	if hasLongList(s.cluster.Rules(), r.Body) {
+		return requestSize(r)
+	}
 	switch op := r.Body.GetOp().(type) {
 	case *wire.Request_DescribeCluster:
 		if op.DescribeCluster.GetProposals() || op.DescribeCluster.GetMembersChanges() || op.DescribeCluster.GetHistoryFrom() > 0 {

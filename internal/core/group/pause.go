@@ -26,12 +26,14 @@ func (gs *Groups) pause(env Env, peer identity.Peer, encoded []byte) (*wire.Grou
 	case slices.ContainsFunc(op.Lanes, func(number uint32) bool { return number >= uint32(len(g.Lanes)) }):
 		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "group %q has %d lanes, counted from 0", g.Name, len(g.Lanes))
 	}
-	slices.Sort(op.Lanes)
 	member, meant, changed := uint32(peer.Member), make([]bool, len(g.Lanes)), []*wire.GroupLaneState(nil)
+	named := make([]bool, len(g.Lanes))
+	for _, number := range op.Lanes {
+		named[number] = true
+	}
 	for number, l := range g.Lanes {
-		_, named := slices.BinarySearch(op.Lanes, uint32(number))
 		withParent := op.Resume && slices.Contains(l.InheritedPausers, member) && meant[env.birth(strandAt(g, 0, number).id).GetParent()]
-		if meant[number] = named || len(op.Lanes) == 0 || withParent; meant[number] && slices.Contains(l.Pausers, member) == op.Resume {
+		if meant[number] = named[number] || len(op.Lanes) == 0 || withParent; meant[number] && slices.Contains(l.Pausers, member) == op.Resume {
 			changed = append(changed, l)
 		}
 	}

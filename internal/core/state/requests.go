@@ -52,7 +52,10 @@ func (m *Machine) executeRequest(env group.Env, r *identity.Request) *wire.Resul
 		opened, refusal := m.producers.open(env, r.Peer, op.OpenProducer)
 		return &wire.Result{Value: &wire.Result_Producer{Producer: opened}, Refusal: refusal}
 	case *wire.Request_RenewProducer:
-		return &wire.Result{Refusal: cmp.Or(m.producers.renew(env, r.Peer, op.RenewProducer), m.awaited(env.Cluster, r.Peer.Member, op.RenewProducer.GetAwaitedTopics()))}
+		if refusal := m.producers.renew(env, r.Peer, op.RenewProducer); refusal != nil {
+			return &wire.Result{Refusal: refusal}
+		}
+		return &wire.Result{Refusal: m.awaited(env.Cluster, r.Peer.Member, op.RenewProducer.GetAwaitedTopics())}
 	case *wire.Request_CloseProducer:
 		return &wire.Result{Refusal: m.producers.close(env, r.Peer, op.CloseProducer)}
 	case *wire.Request_ListProducers:

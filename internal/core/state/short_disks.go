@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/group"
@@ -86,18 +87,27 @@ func (r *retention) drained(env group.Env, groups *group.Groups) bool {
 }
 
 // awaited answers a producer that asks whether its sends must still wait. To send them again would take more of the disks.
+// Earlier rules take a list of any length, so it is read only if some topic waits.
 func (m *Machine) awaited(c *identity.Cluster, member wire.MemberID, topics []byte) *wire.Refusal {
+	if _, size := binary.Uvarint(topics); size <= 0 {
+		return nil
+	} else if identity.AwaitsReopening(c) {
+		return identity.Closure(c)
+	}
 	r := &m.retention
-	for _, number := range wire.UnpackIDs(topics) {
-		id := wire.TopicID(number)
-		switch name := c.Topic(id).GetName(); {
-		case identity.AwaitsReopening(c):
-			return identity.Closure(c)
-		case !c.MayWrite(member, id): // its batch will be told
+	waiting := slices.DeleteFunc(slices.Clone(r.ids), func(id wire.TopicID) bool {
+		return !c.MayWrite(member, id) || !m.isHeldBack(id) && !r.duesOf(id).overspent(c, sendsOf(member)) // if it may not, its batch will be told
+	})
+	if len(waiting) == 0 {
+		return nil
+	}
+	for number := range wire.EachID(topics) {
+		switch id := wire.TopicID(number); {
+		case !waiting.Has(id):
 		case m.isHeldBack(id) && r.of(id).hold == wire.Hold_HOLD_EXPIRED:
-			return wire.Refuse(wire.Refusal_LIMIT, "the disks are nearly full, and topic %s takes no events until its groups and archives have taken the expired ones", name)
-		case m.isHeldBack(id), r.duesOf(id).overspent(c, sendsOf(member)):
-			return wire.Refuse(wire.Refusal_LIMIT, "the disks have no room for more of what topic %s keeps beside its size: see tallylog topic describe", name)
+			return wire.Refuse(wire.Refusal_LIMIT, "the disks are nearly full, and topic %s takes no events until its groups and archives have taken the expired ones", c.Topic(id).GetName())
+		default:
+			return wire.Refuse(wire.Refusal_LIMIT, "the disks have no room for more of what topic %s keeps beside its size: see tallylog topic describe", c.Topic(id).GetName())
 		}
 	}
 	return nil

@@ -89,12 +89,17 @@ func PackIDs(ids ...uint64) (packed []byte) {
 func (s *Silence) UnheardIDs() []uint64 { return UnpackIDs(s.GetUnheard()) }
 
 // UnpackIDs undoes PackIDs, as far as untrusted bytes are well formed.
-func UnpackIDs(packed []byte) (ids []uint64) {
-	for rest := packed; ; {
-		id, size := binary.Uvarint(rest)
-		if size <= 0 {
-			return ids
+func UnpackIDs(packed []byte) []uint64 { return slices.Collect(EachID(packed)) }
+
+// EachID is UnpackIDs for a list that may be long.
+func EachID(packed []byte) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for rest := packed; ; {
+			id, size := binary.Uvarint(rest)
+			if size <= 0 || !yield(id) {
+				return
+			}
+			rest = rest[size:]
 		}
-		ids, rest = append(ids, id), rest[size:]
 	}
 }

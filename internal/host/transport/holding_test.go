@@ -3,6 +3,7 @@ package transport_test
 import (
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -78,6 +79,47 @@ func TestAllThatAMembersCallersLeaveUnreadHasOneBound(t *testing.T) {
 		synctest.Wait()
 		if dialDeaf(1, identity.Reader, 40); unread(1, identity.Reader) < held-2*answer {
 			t.Errorf("closed connections still count: new ones hold %d MiB, where they held %d", unread(1, identity.Reader)>>20, held>>20)
+		}
+	})
+}
+
+// A request that awaits its result points to its connection, which its caller can close and so take out of the holding.
+func TestAClosedConnectionKeepsLittleMemory(t *testing.T) {
+	const sample = 200
+	synctest.Test(t, func(t *testing.T) {
+		keys, listener := identitytest.New(4, 1), &pipes{accepted: make(chan net.Conn), closed: make(chan struct{})}
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		listener.up.Store(true)
+		trust, l := identity.NewTrust(keys.Cluster), startLoop(t)
+		server := transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: keys.Credential(0, identity.Broker).Current, Listener: listener})
+		caller := transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: keys.Credential(1, identity.Reader).Current, Dial: listener.dialFrom("127.0.0.1")})
+		defer server.Close()
+		defer caller.Close()
+		roomy, frame := transport.Limits{Head: 64 << 10, Queue: 1 << 20}, make([]byte, 64<<10)
+		ch := transport.Channel{Name: "calls/1", Callers: identity.Reader, Server: identity.Broker, Up: roomy, Down: roomy}
+		kept := make(chan transport.Conn, sample)
+		server.Serve(l, ch, func(c transport.Conn) transport.Handler { return transport.Handler{Closed: func(error) { kept <- c }} })
+		for range sample {
+			caller.Dial(l, ch, transport.Target{Address: "127.0.0.3:1"}, func(c transport.Conn) transport.Handler {
+				c.Send(frame)
+				c.Close()
+				return transport.Handler{}
+			}, func(err error) { t.Error(err) })
+			time.Sleep(2 * time.Second)
+		}
+		live := func() int {
+			var stats runtime.MemStats
+			runtime.GC()
+			runtime.GC() // which empties pools
+			runtime.ReadMemStats(&stats)
+			return int(stats.HeapAlloc)
+		}
+		with := live()
+		for range sample {
+			<-kept
+		}
+		if each := (with - live()) / sample; each > 8<<10 {
+			t.Errorf("each keeps %d KiB", each>>10)
 		}
 	})
 }

@@ -131,6 +131,7 @@ func (c *tlsConn) keepsWriting() bool {
 	c.mu.Lock()
 	more, closed := c.outbox != nil, c.ctx.Err() != nil
 	c.writing = more
+	c.dropTLS()
 	c.mu.Unlock()
 	if !more && closed {
 		c.abort(ErrClosed)

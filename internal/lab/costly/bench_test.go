@@ -26,11 +26,13 @@ type hostile struct {
 }
 
 // newHostile gives the member about half the producers and workers that it may have.
-func newHostile() *hostile {
-	keys := identitytest.New(7, 1, func(c *wire.Cluster) { c.Topics[0].Lanes = identity.MaxLanes })
+func newHostile() *hostile { return newHostileUnder(identity.NewestRules, identity.MaxLanes) }
+
+func newHostileUnder(rules identity.Rules, lanes uint32) *hostile {
+	keys := identitytest.New(7, 1, func(c *wire.Cluster) { c.Rules, c.Topics[0].Lanes = uint32(rules), lanes })
 	h := &hostile{Log: statetest.New(keys), client: keys.Credential(6, identity.Clients|identity.Relay), broker: keys.Credential(6, identity.Broker)}
 	h.Author = costly.Author{Cluster: keys.Cluster, Peer: h.client.Peer, Notary: keys.Notary(6), Rand: rand.New(rand.NewPCG(1, 1)), Group: identitytest.Group}
-	events := make([]lane.Fields, identity.MaxLanes)
+	events := make([]lane.Fields, lanes)
 	for i := range events {
 		events[i] = statetest.Event(uint32(i), "")
 	}
@@ -41,17 +43,20 @@ func newHostile() *hostile {
 	return h
 }
 
+func (h *hostile) authorOf(op string) *identity.Credential {
+	if op == "rejoin" || op == "silence" {
+		return h.broker
+	}
+	return h.client
+}
+
 // run executes a block with the member's whole share of one operation, and says what that took.
 func (h *hostile) run(op string) (outcome *state.Outcome, took time.Duration) {
 	h.Advance(100 * time.Millisecond)
-	author := h.client
-	if op == "rejoin" || op == "silence" {
-		author = h.broker
-	}
 	h.Now = h.Chain.Now
 	var requests []*identity.Request
 	for reports := h.Reports(); h.State.Check(h.Block(reports, requests...)) == nil; {
-		request, err := h.Cluster.OpenRequest(h.Sign(author, h.Requests()[op]()).Signed)
+		request, err := h.Cluster.OpenRequest(h.Sign(h.authorOf(op), h.Requests()[op]()).Signed)
 		if err != nil {
 			panic(err)
 		}
