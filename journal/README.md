@@ -60,6 +60,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [history-gives-way](decisions/history-gives-way.md) | Backlogs and refills give way to new events |
 | [awaited-history](decisions/awaited-history.md) | History that a group waits for is refilled first |
 | [spool](decisions/spool.md) | A backlog waits in lane order, and a sweep reads its bundles once |
+| [diversions](decisions/diversions.md) | A feed owes no wait that the owner's own member has caused |
 | [sweeping-from-memory](decisions/sweeping-from-memory.md) | Owners wait for the sweep, and what they are sent is never spilled |
 | [replays](decisions/replays.md) | A reader's lanes are read together, in the order of their bundles |
 | [client-heuristics](decisions/client-heuristics.md) | A consumer keeps its allowances for rationed sources, and its partial commits |

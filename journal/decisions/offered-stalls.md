@@ -15,7 +15,7 @@ The goals were that no healthy worker loses a lane in a backlog or to any f brok
 
 ## What sources say
 
-A source *owes* an owner a lane's next event once it has put the lane a second further behind, by stopping or [by trickling](../bugs/groups/trickling-sources.md), while the owner had credit and a clear connection (`feed/debts.go`). It owes nothing to one that has just asked anew, or whose member has it read old events for a reader or another own group. So a worker cannot make a debt by not reading, or by crowding its own member's share.
+A source *owes* an owner a lane's next event once it has put the lane a second further behind, by stopping or [by trickling](../bugs/groups/trickling-sources.md), while the owner had credit and a clear connection (`feed/debts.go`). It owes nothing to one that has just asked anew, or whose member has [diverted it to other things](diversions.md).
 
 Stores tell their voter, which states the debts twice a second in the request that also calls workers silent (`presence/debts.go`). A statement counts for 2 s, or [for 6 s if no other follows](../bugs/groups/debts-that-did-not-count.md). Execution counts a debt only if the owner has committed what that source had sent 2 s before, and nothing that it has yet to send.
 
@@ -110,8 +110,7 @@ These demanded the patience that the bound forbids.
 - A call or a Kafka poll that takes longer than the stall age is cut off, where one such lane used to have 40 s. Java's default consumer can take 8 s to its first commit in a new lane, so its group needs a stall age of 10 s. A flooded lane moves f+1 times in its first 20 s, where it used to stay for 80.
 - While honest brokers are short, one hostile broker can give its workers eight stall ages.
 - A writer whose flood really slows over f members' other lanes makes lateness shared. Hostile owners may then be twice as late as those, in twice the part of their lanes.
-- A member that rewinds many of its own lanes at an honest source can slow its others there. With f hostile brokers that would make them withheld. No test tries it.
-- A member that replays history while its workers wait for old events has no debts stated, and so only the two other excuses.
+- A member that replays more history than its workers are sent of old events has few debts stated, and so only the two other excuses.
 
 ## All the bounds
 

@@ -54,6 +54,6 @@ On a `tallylog dev` cluster, one producer sent 1,200,000 events to a private top
 
 ## Limits on publishing
 
-A member may publish once in ten minutes, after a burst of 16. Its keys for topics that do not exist yet may add 1.5 MiB to the cluster's history between two votes.
+A member may publish once in ten minutes, after a burst of 16. Its keys for topics that do not exist yet may add 1.5 MiB to the cluster's history between two votes. From version 8 of the rules, all its publications may add 3 MiB, and each further one takes a revocation.
 
 A participant has such keys from version 6 of the rules, and only for the private topics that it reads, so it runs the command once it reads another. It may publish 16 times, and once more for each of those topics. A vote that changes its allowance or keys starts that count again.
