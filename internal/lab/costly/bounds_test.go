@@ -86,7 +86,10 @@ var bounds = map[string][]string{
 
 func fieldsOf(m protoreflect.MessageDescriptor) iter.Seq[protoreflect.FieldDescriptor] {
 	return func(yield func(protoreflect.FieldDescriptor) bool) {
-		for i := 0; i < m.Fields().Len() && yield(m.Fields().Get(i)); i++ {
+		for i := range m.Fields().Len() {
+			if !yield(m.Fields().Get(i)) {
+				return
+			}
 		}
 	}
 }
