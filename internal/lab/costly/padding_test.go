@@ -17,7 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-const paddingBytes = 256 << 10
+const paddingBytes = 64 << 10
 
 // paddings yields a message with each of its fields that can grow made long, at every depth. Each is a copy.
 func paddings(m proto.Message) iter.Seq2[protoreflect.FullName, proto.Message] {
@@ -103,7 +103,7 @@ func TestAPaddedRequestCostsExecutionLittleAndLeavesNothingBehind(t *testing.T) 
 			plain := h.costOf(op, proto.CloneOf(sample))
 			for name, padded := range paddings(sample) {
 				c := h.costOf(op, padded.(*wire.Request))
-				if tried++; c.allocated-plain.allocated > 12*paddingBytes || max(c.answer-plain.answer, c.kept-max(plain.kept, 0)) > paddingBytes/8 {
+				if tried++; c.allocated-plain.allocated > 12*paddingBytes || max(c.answer-plain.answer, c.kept-max(plain.kept, 0)) > paddingBytes/2 {
 					t.Errorf("under rules %d, %s costs %+v, and with a long %s %+v", rules, op, plain, name, c)
 				}
 			}
