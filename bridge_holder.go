@@ -183,7 +183,7 @@ type holderUser Holder
 
 func (u *holderUser) Wake(core *worker.Lane) {
 	h := (*Holder)(u)
-	l := h.held[fenceOf(h.client, core, 0).Topic][int(core.Number)]
+	l := h.held[core.TopicName()][int(core.Number)]
 	if l == nil {
 		if l = newHeldLane(h, core); h.held[l.Topic] == nil {
 			h.held[l.Topic] = map[int]*HeldLane{}
@@ -202,10 +202,10 @@ func (u *holderUser) Wake(core *worker.Lane) {
 
 func (u *holderUser) Drop(core *worker.Lane, cause wire.Cause) {
 	h := (*Holder)(u)
-	l := h.held[fenceOf(h.client, core, 0).Topic][int(core.Number)]
+	l := h.held[core.TopicName()][int(core.Number)]
 	delete(h.held[l.Topic], l.Lane)
 	l.lost.Store(true)
-	l.fail(Loss{fenceOf(h.client, core, core.Next()), causeOf(cause)})
+	l.fail(Loss{fenceOf(core, core.Next()), causeOf(cause)})
 	h.publishSoon()
 }
 
@@ -221,7 +221,7 @@ type HeldLane struct {
 }
 
 func newHeldLane(h *Holder, core *worker.Lane) *HeldLane {
-	l := &HeldLane{Fence: fenceOf(h.client, core, core.From), core: core}
+	l := &HeldLane{Fence: fenceOf(core, core.From), core: core}
 	l.Stream = &Stream{client: h.client, lane: core.Number, start: core.From, next: core.From, feed: core, room: h.room, held: true, opened: core.From}
 	l.committed.Store(core.From)
 	core.OnAccepted = func() {

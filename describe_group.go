@@ -153,7 +153,8 @@ func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error)
 	}
 	g := &GroupInfo{ID: info.GetIdentity().GetId(), Version: info.GetVersion(), Overtaken: info.GetOvertaken()}
 	g.ArrivalRate, g.CommitRate = float64(info.GetArrivalRate())/group.RatePeriod.Seconds(), float64(info.GetCommitRate())/group.RatePeriod.Seconds()
-	config := c.conn.Cluster().Group(name)
+	cluster := c.conn.Cluster()
+	config := cluster.Group(name)
 	topics, until, voted := lane.TopicsOf(config), identity.BoundsOf(config).Until, lane.Set(config.GetPaused())
 	if !slices.Equal(topics.IfSeveral(), info.GetTopics()) {
 		return nil, remadeMeanwhile(name)
@@ -162,7 +163,7 @@ func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error)
 	for i, l := range info.GetLanes() {
 		place, number := i/lanes, i%lanes
 		row := GroupLane{
-			Topic: c.conn.Cluster().Topic(topics[place]).GetName(), Lane: number, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: l.End, Moving: causeOf(l.Moving),
+			Topic: cluster.Topic(topics[place]).GetName(), Lane: number, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: l.End, Moving: causeOf(l.Moving),
 			Trouble: l.Trouble, Paused: l.Paused, PausedByVote: l.Paused && voted.Has(number), Finished: ends > 0 && l.Committed >= lane.At(until[place*ends:][:ends], number),
 		}
 		if l.Committed < l.End { // or the age is that of an event past the group's end

@@ -4,15 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
+	sdk "github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -133,5 +137,55 @@ func TestDeletedTopicsGiveUpTheirLanes(t *testing.T) {
 		if strings.Contains(fmt.Sprint(split), "for good") {
 			t.Errorf("the proposal seems to bring a topic back: %v", split)
 		}
+	})
+}
+
+// The client hears of the new configuration while its worker still holds the lanes, as it can after a cut.
+func TestALaneKeepsItsTopicsNameOnceThatIsNoLongerListed(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
+		ring, until := News()
+		c := cluster.Client(0)
+		h, err := c.Hold(t.Context(), tallylog.HolderConfig{Group: tallytest.Group, OnChange: ring, OnEvents: ring})
+		must(t, err)
+		losses := make(chan tallylog.Loss, 2)
+		leave, _ := RunWorker(t, c, tallylog.WorkerConfig{Group: tallytest.Group, OnLoss: func(l tallylog.Loss) { losses <- l }}, func(context.Context, tallylog.Batch) error { return nil })
+		time.Sleep(5 * time.Second)
+		until(func() bool { return len(h.Lanes()) == 1 })
+		held := slices.Collect(maps.Values(h.Lanes()))[0]
+
+		trust := sdk.Of(c).Core.Trust
+		config := proto.CloneOf(trust.Cluster().Config)
+		config.Version, config.Topics[0].Id, config.Topics[0].Name, config.Groups = config.Version+1, 2, "later", nil
+		later, err := trust.Cluster().Instead(config)
+		must(t, err)
+		trust.Set(later)
+		leave()
+		if loss := <-losses; loss.Topic != tallytest.Topic {
+			t.Errorf("the worker lost a lane of topic %q", loss.Topic)
+		}
+		_ = h.Close(t.Context()) // its lanes are lost either way
+		_, err = held.Peek(0)
+		if loss, lost := errors.AsType[tallylog.Loss](err); !lost || loss.Topic != tallytest.Topic {
+			t.Errorf("the held lane ends with %#v", err)
+		}
+	})
+}
+
+func TestAWorkerWithAnOldClusterFileNamesItsGroupsNewTopic(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		ring, until := News()
+		c := cluster.Client(0)
+		must(t, errorOf(c.DescribeCluster(t.Context())))
+		ApplyChanges(t, cluster, tallylog.DeleteGroup(tallytest.Group), tallylog.CreateTopic(everyones("refunds", 1)))
+		ApplyChanges(t, cluster, tallylog.CreateGroup(tallylog.GroupConfig{Name: tallytest.Group, Topic: "refunds", Members: []string{"*"}}, nil))
+		h, err := c.Hold(t.Context(), tallylog.HolderConfig{Group: tallytest.Group, OnChange: ring, OnEvents: ring})
+		must(t, err)
+		until(func() bool { return len(h.LanesByTopic()) > 0 })
+		if h.LanesByTopic()["refunds"][0] == nil {
+			t.Errorf("it holds %v", h.LanesByTopic())
+		}
+		must(t, h.Close(t.Context()))
 	})
 }

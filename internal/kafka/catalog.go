@@ -87,7 +87,7 @@ func (c *catalog) describe(ctx context.Context) (*view, error) {
 		}
 	}
 	for _, config := range v.Topics {
-		t, counts := last.topics[config.Name], lane.Counts(blocking.Of(c.client).Cluster().TopicNamed(config.Name))
+		t, counts := last.topics[config.Name], countsOf(config, blocking.Of(c.client).Cluster())
 		if t == nil {
 			t = c.newTopic(v, config)
 		}
@@ -100,6 +100,14 @@ func (c *catalog) describe(ctx context.Context) (*view, error) {
 		}
 	}
 	return v, c.clients.CatchUp(ctx, v.recovery)
+}
+
+// countsOf allows for a topic that has been deleted since it was described.
+func countsOf(described tallylog.TopicConfig, now *identity.Cluster) []uint32 {
+	if counts := lane.Counts(now.TopicNamed(described.Name)); counts != nil {
+		return counts
+	}
+	return []uint32{described.Lanes}
 }
 
 func (c *catalog) newTopic(v *view, config tallylog.TopicConfig) *topic {

@@ -203,7 +203,8 @@ func (h *Holder) join() {
 			topics := lane.TopicsOf(result.Config)
 			h.everJoined, h.Topic, h.MoreTopics, h.groupID = true, topics[0], topics[1:], result.GroupId
 			h.HandoffDeadline = time.Duration(result.Config.HandoffDeadline)
-			h.session, h.shutOut = newSession(h, result), false
+			h.shutOut = false
+			h.begin(result)
 		case h.final(err):
 			// Even if the join was executed, its session has ended with the certificate.
 			if unwelcome := h.Client.Unwelcome(); unwelcome != nil && errors.Is(err, client.ErrUnknown) && errors.Is(err, client.ErrDenied) {
@@ -220,6 +221,28 @@ func (h *Holder) join() {
 			h.joinLater()
 		}
 	})
+}
+
+// begin starts a session once the client knows its topics, which may be newer than its cluster file.
+func (h *Holder) begin(joined *wire.GroupResult) {
+	start := func() bool {
+		var names []string
+		cluster := h.Client.Trust.Cluster()
+		for _, id := range h.topics() {
+			names = append(names, cluster.Topic(id).GetName())
+		}
+		if !slices.Contains(names, "") {
+			h.session = newSession(h, joined, names)
+		}
+		return h.session != nil
+	}
+	if !start() {
+		h.cancelJoin = h.Client.Describe(requestDeadline, func(*wire.ClusterInfo, error) {
+			if h.cancelJoin = nil; !start() {
+				h.joinLater() // which tells whether the group has gone
+			}
+		})
+	}
 }
 
 // final reports whether a join failed for good. A limit is final only for a newcomer:

@@ -49,6 +49,9 @@ type Lane struct {
 	laneResults
 }
 
+// TopicName is the same for the whole epoch, though the topic may leave the configuration before that ends.
+func (l *Lane) TopicName() string { return l.session.topicNames[l.place()] }
+
 // Take returns the next verified events. It returns none while the lease has lapsed,
 // and the user is woken when that ends.
 func (l *Lane) Take() (first uint64, events []fetch.Event) {

@@ -22,9 +22,12 @@ func CountOf(topic *wire.Topic) Count {
 	return Count(topic.Lanes)
 }
 
-// Counts returns a topic's number of lanes, and then all that it may have had before.
+// Counts returns a topic's number of lanes, and then all that it may have had before. One that is not listed has none.
 func Counts(topic *wire.Topic) []uint32 {
-	lanes, first := topic.GetLanes(), topic.GetFirstLanes()
+	if topic == nil {
+		return nil
+	}
+	lanes, first := topic.Lanes, topic.FirstLanes
 	counts := []uint32{lanes}
 	for earlier := first; earlier > 0 && earlier < lanes; earlier += first {
 		if lanes%earlier == 0 {
