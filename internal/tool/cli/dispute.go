@@ -12,6 +12,8 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/protocol/dispute"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 func (a *app) prove() *cobra.Command {
@@ -22,7 +24,12 @@ func (a *app) prove() *cobra.Command {
 		Example: "  tallylog prove lie --broker 5 > broker-5.proof",
 		Args:    arguments(0),
 		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
-			return a.printProof(c.ProveLie(ctx, broker))
+			proof, err := c.ProveLie(ctx, broker)
+			if err := a.printProof(proof, err); err != nil {
+				return err
+			}
+			noteMixUp(ctx, c, proof)
+			return nil
 		}),
 	}
 	lie.Flags().IntVar(&broker, "broker", 0, "the broker's id")
@@ -44,6 +51,22 @@ func (a *app) prove() *cobra.Command {
 		return help(cmd, args)
 	}
 	return cmd
+}
+
+// noteMixUp says whether evidence may come of the seventh release's replays, and not of a hostile member.
+func noteMixUp(ctx context.Context, c *tallylog.Client, proof []byte) {
+	const fault = "the seventh release could have an honest broker sign one topic's history as another's"
+	_, e, _ := dispute.Decode(proof) // which this program has just encoded
+	switch found, err := blocking.Of(c).FindMixUp(ctx, e); {
+	case err != nil:
+		note("Run this again before you blame the member, since %s, and the topics could not be compared: %v", fault, err)
+	case found.Topic != "":
+		note("This need not be anyone's lie, since %s. What %s signed is the true history of topic %s. To clear the evidence, upgrade, and vote for new keys with tallylog member replace.",
+			fault, strings.Join(found.Signers, " and "), found.Topic)
+	case len(found.Unchecked) > 0:
+		note("If a member has had an own group of several topics, %s. This evidence could not be compared with %s, which takes the right to read a topic, and its events.",
+			fault, strings.Join(found.Unchecked, ", "))
+	}
 }
 
 func (a *app) printProof(proof []byte, err error) error {
