@@ -18,7 +18,8 @@ type Commits struct {
 	// Interval is the time between one worker's commits.
 	Interval time.Duration
 	// Short has the brokers that keep workers of several members waiting. If there are any, Served has each
-	// lane's member, or nothing if the lane has no owner or its next event is in no broker's history.
+	// lane's member, or nothing if the lane has no owner or its next event is in no broker's history. Nor has it
+	// participants, since any number of those may be hostile, and f+1 members here can have appends rationed.
 	Short  []wire.Seat
 	Served map[uint32]wire.MemberID
 }
@@ -39,7 +40,7 @@ func (gs *Groups) Commits(env Env) (all []Commits) {
 				s := strandAt(g, place, number)
 				if c.From[number] = max(s.Committed, env.Lanes.Start(s.id)); s.finished() {
 					c.From[number] = math.MaxUint64
-				} else if c.Short != nil && s.whole.Owner != 0 && c.From[number] == s.Committed {
+				} else if c.Short != nil && s.whole.Owner != 0 && c.From[number] == s.Committed && env.Cluster.Votes(wire.MemberID(s.whole.Member)) {
 					c.Served[s.id.Number] = wire.MemberID(s.whole.Member)
 				}
 			}

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -59,5 +60,20 @@ func TestHostileParticipantsDoNotMultiplyALanesDelay(t *testing.T) {
 		if c.run(time.Duration(stallAges * c.config().StallAge)); c.lanes()[target].Committed == before {
 			t.Errorf("member %d has not had the lane in %d stall ages, in which it went to %v", honestMember, stallAges, c.lanes()[target].Turns)
 		}
+	}
+}
+
+// Over f members with late lanes can have every topic's appends rationed.
+func TestParticipantsLanesBringNoRationAbout(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(newFixture(t, 64, twelveParticipants(t)), 1, 1)
+	for m := range wire.MemberID(12) {
+		c.add(7+m, honest)
+	}
+	c.run(5 * time.Second)
+	c.owe([]wire.MemberID{0, 1, 2}, 0, func(uint32, *wire.GroupLaneState) bool { return true })
+	served := c.groups.Commits(c.env)[0].Served
+	if members := slices.Compact(slices.Sorted(maps.Values(served))); !slices.Equal(members, []wire.MemberID{0}) {
+		t.Errorf("the lanes of members %v count", members)
 	}
 }
