@@ -156,13 +156,16 @@ func (k *keeper) adopt(ctx context.Context, c *identity.Cluster) error {
 		k.chain, k.stage, k.dirty = chain, c.Stage(), true
 	}
 	stored, signed, err := readHead(ctx, k.folder, k.chain)
+	if errors.Is(err, errTwoEras) && stored.Member == k.Credential.Member && vouched(c, domainHead, signed) {
+		err = nil // its own archiver checked each aid, and the next head has them all afresh
+	}
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
 		// A bucket that has lost its head may have lost its steps too, which must not then be claimed.
 		if k.draft == nil || k.draft.stored != nil {
 			k.begin(k.empty())
 		}
-	case errors.Is(err, ErrChanged), errors.Is(err, errForeign):
+	case errors.Is(err, ErrChanged), errors.Is(err, errForeign), errors.Is(err, errTwoEras):
 		return fmt.Errorf("%w: if this is the right archive, delete that object, and it is made again", err)
 	case err != nil:
 		return err

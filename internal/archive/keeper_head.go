@@ -240,17 +240,32 @@ func (k *keeper) signAgain(ctx context.Context, opening []byte, a *wire.Attested
 	return evidence.Renew(c, opening, a, func(q *wire.Query) (*wire.Attested, error) { return k.Source.Ask(ctx, q) })
 }
 
+// renewAids has them all attested in one era, since no reader takes a head of two. Brokers may move on to another at any moment.
+func (k *keeper) renewAids(ctx context.Context, opening []byte) error {
+	c, err := k.draft.Cluster.Opened(opening)
+	if err != nil {
+		return err
+	}
+	for i, aid := range k.draft.head.Aids {
+		if k.signAgain(ctx, opening, aid) == nil {
+			continue
+		}
+		fresh, err := k.Source.Ask(ctx, aid.Query)
+		if err != nil {
+			return err
+		} else if evidence.VerifyAttested(c, fresh) != nil {
+			return errDiverged
+		}
+		k.draft.head.Aids[i] = fresh
+	}
+	return nil
+}
+
 func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error {
 	t, h := k.draft, k.draft.head
 	irreplaceable := attested == h.Attested || h.LastFront != nil
-	for i, aid := range h.Aids {
-		if k.signAgain(ctx, attested.Opening, aid) != nil {
-			fresh, err := k.Source.Ask(ctx, aid.Query)
-			if err != nil {
-				return err
-			}
-			h.Aids[i] = fresh
-		}
+	if err := k.renewAids(ctx, attested.Opening); err != nil {
+		return err
 	}
 	if old := h.Attested; lostIn(old.GetAttested().GetAnswer().GetTopic()).Beyond(lostIn(attested.Attested.Answer.Topic)).Len() > 0 {
 		h.Losses = append(h.Losses, old)

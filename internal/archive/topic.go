@@ -34,6 +34,8 @@ var (
 	ErrLost = errors.New("the event is lost, as the members have voted")
 
 	errForeign = errors.New("it is not signed by this cluster's brokers, so it has been changed or is another cluster's")
+	// errTwoEras is for a head that an earlier release's archiver stored across a recovery or an upgrade.
+	errTwoEras = fmt.Errorf("its parts were attested in two eras, so %w", ErrOutOfDate)
 )
 
 // Topic is what an archive has of one topic, as of one head. It is immutable, and safe for concurrent use.
@@ -73,7 +75,7 @@ func Open(ctx context.Context, b bucket.Bucket, chain *identity.Chain, name stri
 	return t, nil
 }
 
-// readHead returns one that f+1 brokers attested under the keys of any time.
+// readHead returns one that f+1 brokers attested under the keys of any time. With errTwoEras it returns one too, whose aids are unchecked.
 func readHead(ctx context.Context, f folder, chain *identity.Chain) (*Topic, *wire.ArchiveSigned, error) {
 	stored, err := f.get(ctx, headObject, 0, maxObject)
 	if err != nil {
@@ -91,8 +93,12 @@ func parseHead(ctx context.Context, f folder, chain *identity.Chain, stored []by
 	}
 	chain, _ = chain.Follow(h.Chain...) // a false link only fails to help
 	t := &Topic{Cluster: chain.Cluster(), Member: wire.MemberID(signed.Member), folder: f, chain: chain, head: h, stored: stored, tiles: newTileCache()}
-	if !slices.ContainsFunc(chain.Clusters(), func(then *identity.Cluster) bool { return t.attestedUnder(then) }) {
-		return nil, nil, fmt.Errorf("%s/%s: %w", f.name, headObject, errForeign)
+	var mixed error
+	if !slices.ContainsFunc(chain.Clusters(), t.attestedUnder) {
+		if !slices.ContainsFunc(chain.Clusters(), func(then *identity.Cluster) bool { return t.sealedUnder(then) != nil && vouched(then, domainHead, signed) }) {
+			return nil, nil, fmt.Errorf("%s/%s: %w", f.name, headObject, errForeign)
+		}
+		mixed = fmt.Errorf("%s/%s: %w", f.name, headObject, errTwoEras)
 	}
 	answer := h.Attested.Attested.Answer
 	if last := proof.Hash(answer.Seal); h.End > 0 && !extract.Is(h.Last, last) || h.End == 0 && h.Last != nil ||
@@ -100,7 +106,7 @@ func parseHead(ctx context.Context, f folder, chain *identity.Chain, stored []by
 		return nil, nil, f.changed(headObject)
 	}
 	t.describe()
-	return t, signed, nil
+	return t, signed, mixed
 }
 
 // describe fills in what follows from the head.
@@ -140,12 +146,20 @@ func lostIn(topic *wire.Topic) lost.Set {
 }
 
 func (t *Topic) attestedUnder(c *identity.Cluster) bool {
+	era := t.sealedUnder(c)
+	return era != nil && !slices.ContainsFunc(t.head.Aids, func(aid *wire.Attested) bool { return evidence.VerifyAttested(c.In(era), aid) != nil })
+}
+
+// sealedUnder returns the head's era, or nil unless its seal and its losses hold.
+func (t *Topic) sealedUnder(c *identity.Cluster) *identity.Era {
 	_, era, err := evidence.OpenSeal(c, t.head.Attested)
-	return err == nil && !slices.ContainsFunc(t.head.Aids, func(aid *wire.Attested) bool { return evidence.VerifyAttested(c.In(era), aid) != nil }) &&
-		!slices.ContainsFunc(t.head.Losses, func(earlier *wire.AttestedSeal) bool {
-			_, _, err := evidence.OpenSeal(c, earlier)
-			return err != nil
-		})
+	if err != nil || slices.ContainsFunc(t.head.Losses, func(earlier *wire.AttestedSeal) bool {
+		_, _, err := evidence.OpenSeal(c, earlier)
+		return err != nil
+	}) {
+		return nil
+	}
+	return era
 }
 
 // current checks that a head holds under the present keys, and in the present era.

@@ -69,7 +69,7 @@ func (k *keeper) readSpare(ctx context.Context) (spare *Topic, _ error) {
 	if err == nil {
 		spare, _, err = parseHead(ctx, k.folder, k.chain, stored)
 	}
-	if isFault(err) || errors.Is(err, errForeign) {
+	if isFault(err) || errors.Is(err, errForeign) || errors.Is(err, errTwoEras) {
 		return nil, nil
 	}
 	return spare, err
