@@ -120,6 +120,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [hostile-costs](decisions/hostile-costs.md) | A member pays for every frame that is read from it |
 | [upgrades](decisions/upgrades.md) | New rules take force by a vote, once every broker has them |
 | **Knowing that it works** | |
+| [unreleased-work](decisions/unreleased-work.md) | The work that followed the seventh release is kept, without its features |
 | [monitoring](decisions/monitoring.md) | A broker's word counts only against itself |
 | [oversight](decisions/oversight.md) | Lag for each member, traces, and an audit log |
 | [containers](decisions/containers.md) | A voter's state has a volume of its own |

@@ -95,7 +95,9 @@ func parseHead(ctx context.Context, f folder, chain *identity.Chain, stored []by
 	t := &Topic{Cluster: chain.Cluster(), Member: wire.MemberID(signed.Member), folder: f, chain: chain, head: h, stored: stored, tiles: newTileCache()}
 	var mixed error
 	if !slices.ContainsFunc(chain.Clusters(), t.attestedUnder) {
-		if !slices.ContainsFunc(chain.Clusters(), func(then *identity.Cluster) bool { return t.sealedUnder(then) != nil && vouched(then, domainHead, signed) }) {
+		if !slices.ContainsFunc(chain.Clusters(), func(then *identity.Cluster) bool {
+			return t.sealedUnder(then) != nil && vouched(then, domainHead, signed)
+		}) {
 			return nil, nil, fmt.Errorf("%s/%s: %w", f.name, headObject, errForeign)
 		}
 		mixed = fmt.Errorf("%s/%s: %w", f.name, headObject, errTwoEras)

@@ -99,6 +99,42 @@ This is the first run beside two liars on [the eleventh cluster](seventh-at-full
 
 The servers computed as much as in the run above, and lost twice as many cores or more, and every phase took about twice as long. The tail is the wait for the third copy. Two liars use up the members that a worker can do without, so with three more slow, it must wait for one of those.
 
+## The seventh release at full size
+
+These are single runs of `0b27131f` at 400,000 events/s on 268 crowded virtual machines: 7 voters of 8 cores, 42 stores of 6, 28 relays of 3, 20 producers' machines of 4, 170 workers' of 2, and a watcher. Times are in ms.
+
+| Run | p50 / p99 | The limit | Against the limit | Servers' cores | Stolen cores |
+|---|---|---|---|---|---|
+| Steady | 76 / 124 | 33 / 47 | 2.3 and 2.6 times | 53 | 64 |
+| Beside two liars, with the hostile workers' lanes | 81 / 404 | 38 / 57 | 2.1 and 7 times | 55 | 68 |
+
+For this limit, a probe on every machine timed 200 empty round trips a second during the load. It draws the design's ten hops from those, waits for the fifth of seven and the third of four where the design does, and adds two syncs of 1.5 ms. It has no work and no batching, but it has the queues that our own traffic makes.
+
+Each stage's mean in the steady run, by machine:
+
+| Stage | The middle one | At 90% | The last | Events' p99, under | Why the last was last |
+|---|---|---|---|---|---|
+| In the producer, for the beat | 9.0 | 9.2 | 9.9 | 16 | All are alike |
+| In the relay | 1.6 | 2.7 | 3.0 | 16 | Not traced |
+| Check and sync | 6.4 | 11.4 | 11.7 | 64 | A slower machine: one store lost 2.7 of 6 cores |
+| Until its block is proposed | 25.4 | 27.1 | 27.1 | 64 | It waits for the fifth member's sync and report, and for the leader's cue |
+| Agreement | 13.0 | 17.1 | 17.1 | 32 | It waits for others. Four voters lost 2.2 to 3.5 of 8 cores, so every quorum has two of them |
+| Payloads and execution | 1.6 | 6.2 | 6.2 | 64 | That store again |
+| Gathering and sending | 2.7 | 6.6 | 9.5 | 64 | Not traced |
+| The third copy | 4.8 | 5.9 | 21.2 | 32 | Not traced; one workers' machine |
+
+The middle machine's time in percent, with the highest in brackets:
+
+| Machines | Computing | In the kernel, mostly sending | Stolen | Idle | In / out, MB/s | Disk busy |
+|---|---|---|---|---|---|---|
+| Producers | 7 | 7 | 1 (29) | 86 | 0 / 21 | |
+| Relays | 8 | 19 | 5 (46) | 67 | 15 / 101 (194) | |
+| Stores | 11 | 24 | 6 (46) | 57 | 110 / 96 (144) | 27 (39) |
+| Voters | 12 | 20 | 27 (45) | 38 | 23 / 11 | 12 |
+| Workers | 6 | 11 | 1 (60) | 81 | 11 / 0 | |
+
+So machines mostly wait for the slowest of a quorum, and moving packets costs twice what computing does. Delivery met its wall at about 700,000 events/s, and at 440,000 to 560,000 beside two liars.
+
 ## What stands in the way
 
 Machines are still mostly idle, so the rest is waiting. These are the typical event's 29 ms over the limit, in the run with 53 cores stolen.
