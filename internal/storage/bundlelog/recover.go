@@ -48,7 +48,7 @@ func Open(cfg Config) (*Log, error) {
 		return nil, err
 	}
 	largest := min(max(disk.RoundUp(diskSize/fewestSegments), MinSegment), maxSegment)
-	l := &Log{excerpts: newTurns(), wholes: newTurns(), fs: cfg.FS, loose: map[batch.Ref]Place{}, remains: map[batch.Ref]Place{}, warm: map[Place][]byte{}}
+	l := &Log{excerpts: newTurns(), wholes: newTurns(), fs: cfg.FS, loose: map[batch.Ref]Place{}, remains: map[batch.Ref]Place{}, warm: map[Place][]byte{}, ends: map[uint64]int64{}}
 	l.series = segment.Open(segment.Config{
 		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, KeptToGrow: keptToGrow, Shape: disk.File.Allocate, Fits: cfg.Fits, Squeezed: cfg.Squeezed,
 	}, cfg.Names)
@@ -90,6 +90,8 @@ func (l *Log) restore(m *wire.BundleManifest) {
 	for i := range min(len(m.GetSegments()), len(m.GetLastHeights())) {
 		if _, ok := l.series.Find(m.Segments[i]); ok {
 			l.keep(m.Segments[i], m.LastHeights[i])
+		} else {
+			l.goneUpTo = max(l.goneUpTo, m.LastHeights[i])
 		}
 	}
 	for _, b := range m.GetLoose() {
@@ -120,6 +122,7 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 				}
 			}
 		}
+		l.ends[seg.Number] = end
 		if seg.Begun(f, end) || seg.Begun(f, disk.RoundUp(end)) {
 			l.holes++
 			if past := l.noteRemains(seg, f, end, min(end+maxSpared, seg.Size)); past > end { // so that no write destroys them
@@ -135,6 +138,15 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 
 // Holes returns the number of places at which Open passed over a damaged or torn frame.
 func (l *Log) Holes() int { return l.holes }
+
+// GoneUpTo returns the highest chapter that may have had bundles in a segment which Open did not find, or 0.
+func (l *Log) GoneUpTo() uint64 { return l.goneUpTo }
+
+// PastEnd reports whether Open found a place's segment to end before it. Ask before the first Append.
+func (l *Log) PastEnd(p Place) bool {
+	end, scanned := l.ends[p.Segment]
+	return scanned && int64(p.Offset) >= end
+}
 
 // stretch is part of a segment.
 type stretch struct {

@@ -125,6 +125,9 @@ func Open(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Dir, error
 		// In a slow copy, later places may name bundles that it lacks. The scan has found those that it has.
 		s.Bundles.places.distrustAbove(latest)
 	}
+	if err := s.Bundles.noteAbsent(s.Bundles.places.present().between(s.History.Floor(), s.Bundles.log.GoneUpTo())); err != nil {
+		return nil, err
+	}
 	if err := errors.Join(s.reserve.resume(names), s.Bundles.log.Resync()); err != nil {
 		return nil, err
 	}

@@ -119,7 +119,10 @@ func loadStore(folder disk.FS, names []string) (*Store, error) {
 		// A copy of a running store gets a restart file that is later than its places, and only a scan finds the bundles between.
 		restart = nil
 	}
-	return s, s.openLog(names, restart.GetManifest(), 0)
+	if err := s.openLog(names, restart.GetManifest(), 0); err != nil {
+		return nil, err
+	}
+	return s, s.noteAbsent(s.places.present().beyond(restart.GetFiled()))
 }
 
 func readRestart(folder disk.FS) (*wire.StoredRestart, error) {
@@ -139,6 +142,38 @@ func (s *Store) openLog(names []string, manifest *wire.BundleManifest, top uint6
 	top = max(top, s.places.known.top())
 	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.reserve.FS, Names: names, Manifest: manifest, Height: top, Fits: s.fits, Squeezed: s.squeezed})
 	return err
+}
+
+// noteAbsent makes gaps of the bundles that the log does not have where some chapters' places say, as when a segment was deleted,
+// or an old copy was laid over the folder. The scrub would take hours to come to them, and the member would count as whole meanwhile.
+func (s *Store) noteAbsent(chapters keys) error {
+	for k := range chapters.all() {
+		file, err := s.places.open(k)
+		if err != nil {
+			return err
+		} else if file == nil {
+			continue
+		}
+		// Notes are few, and one has the rest of a segment that is gone forgotten with it.
+		first := slices.IndexFunc(file.places, func(p bundlelog.Place) bool { return p.Exists() && !s.log.Covers(p) })
+		for i, p := range file.places {
+			if i == first || s.log.PastEnd(p) {
+				s.places.noteLost(k, i, p)
+			}
+		}
+	}
+	return nil
+}
+
+// sound returns a copy of a chapter's places, in which damaged ones and those of segments that are gone are nowhere.
+func (s *Store) sound(k key, places []bundlelog.Place) []bundlelog.Place {
+	places = s.places.withoutLost(k, places)
+	for i, p := range places {
+		if !s.log.Covers(p) {
+			places[i] = bundlelog.Place{}
+		}
+	}
+	return places
 }
 
 // Append writes and syncs loose bundles, but leaves the last of the room for Mend. Calls may
@@ -199,8 +234,8 @@ func (s *Store) File(c payloads.Chapter, table chapter.Table) (held []bool, err 
 		err = s.forgetLost(c)
 	}
 	places, askErr := s.places.of(c)
-	for _, p := range s.places.withoutLost(keyOfChapter(c), places) {
-		held = append(held, s.log.Covers(p))
+	for _, p := range s.sound(keyOfChapter(c), places) {
+		held = append(held, p.Exists())
 	}
 	return held, cmp.Or(askErr, asFull(err))
 }
@@ -216,7 +251,7 @@ func (s *Store) place(c payloads.Chapter, table chapter.Table) (adopted []batch.
 	if len(before) != table.Len() {
 		before = make([]bundlelog.Place, table.Len())
 	}
-	places, refs := s.places.withoutLost(keyOfChapter(c), before), table.Refs()
+	places, refs := s.sound(keyOfChapter(c), before), table.Refs()
 	for i, p := range s.log.File(refs, c.Height) {
 		if p.Exists() {
 			places[i], adopted = p, append(adopted, refs[i])
@@ -251,7 +286,7 @@ func (s *Store) forgetLost(c payloads.Chapter) error {
 	} else if file == nil {
 		return err
 	}
-	return s.places.write(k, &placed{places: s.places.withoutLost(k, file.places), chapter: c.Hash[:], marks: file.marks})
+	return s.places.write(k, &placed{places: s.sound(k, file.places), chapter: c.Hash[:], marks: file.marks})
 }
 
 // saveRestart shortens the next start. Without it, filed bundles would be loose again.

@@ -410,6 +410,45 @@ func TestAStoreDoesNotClaimTheBundlesOfASegmentThatIsGone(t *testing.T) {
 	}
 }
 
+func TestAVoterMissesTheChaptersOfASegmentThatIsGoneAsItStarts(t *testing.T) {
+	script, d := newScript(20, 100_000), simhost.NewDisk(0)
+	sound := create(t, simhost.NewDisk(1).Mount())
+	must(t, errors.Join(script.Play(sound, 0, 20), script.Play(create(t, d.Mount()), 0, 20)))
+	must(t, d.Mount().Remove(named(t, d.Mount(), "bundles-")[0]))
+	voter := open(t, d.Mount())
+	for asked := range 2 {
+		if voter.Usage().MissingBlocks == 0 || voter.WholeThrough() > 0 {
+			t.Fatalf("asked %d times, it misses %d blocks, and is whole through %d", asked, voter.Usage().MissingBlocks, voter.WholeThrough())
+		}
+		_, err := offer(voter, 5, voter.Bundles.Store)
+		must(t, err)
+	}
+	mendFrom(t, voter, sound)
+	voter = open(t, d.Mount())
+	if must(t, script.Verify(voter, 0, 20)); voter.Usage().MissingBlocks > 0 {
+		t.Errorf("once mended, %d blocks are missing", voter.Usage().MissingBlocks)
+	}
+}
+
+func TestAStoreDoesNotClaimTheBundlesThatAnOldCopyWasLaidOver(t *testing.T) {
+	script, voter, d, old := newScript(10, 1000), createVoter(t, simhost.NewDisk(0)), simhost.NewDisk(1), simhost.NewDisk(1)
+	s := openStore(t, d)
+	_, err := playThrough(script, script.Blocks[:5], voter, s)
+	old.Restore(d.Snapshot())
+	_, later := playThrough(script, script.Blocks[5:], voter, s)
+	must(t, errors.Join(err, later))
+	for _, name := range named(t, old.Mount(), "") {
+		content, err := disk.ReadFile(old.Mount(), name)
+		must(t, errors.Join(err, disk.WriteFile(d.Mount(), name, content)))
+	}
+	s = openStore(t, d)
+	for height, whole := range map[uint64]bool{5: true, 10: false} {
+		if lacking, err := offer(voter, height, s); err != nil || len(lacking) == 0 != whole {
+			t.Errorf("it lacks %d bundles of chapter %d: %v", len(lacking), height, err)
+		}
+	}
+}
+
 func TestAStoreTellsOfDamageAgainUntilItsVoterHasAsked(t *testing.T) {
 	script, d, voter := newScript(20, 1000), simhost.NewDisk(0), createVoter(t, simhost.NewDisk(1))
 	s := openStore(t, d)

@@ -20,7 +20,10 @@ import (
 func (a *app) grantBacklogs(ctx context.Context, c *tallylog.Client, f *member.Folder, plan *member.KeysPlan) error {
 	for _, backlog := range plan.Backlogs {
 		grants, err := a.readGrants(ctx, c, backlog)
-		if err != nil {
+		if errors.Is(err, tallylog.ErrAwaitsReopening) { // which waits for these keys
+			note("The keys are published. Run this again once the cluster is reopened, to open to limited holders what topic %s was sent before.", backlog.Topic)
+			continue
+		} else if err != nil {
 			return fmt.Errorf("reading what topic %s was sent before it had a key of its own: %w", backlog.Topic, err)
 		}
 		for _, holder := range backlog.Holders {

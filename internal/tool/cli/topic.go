@@ -60,7 +60,7 @@ func (v topicView) printRetention(t *table) {
 	}
 	const remedy = "; free some disk, or vote for a shorter age or a smaller size of the cluster"
 	switch {
-	case r.Paused:
+	case r.Closed:
 		t.row("sends wait", "the cluster is closed")
 	case r.Hold == operator.HoldExpired:
 		t.row("sends wait", "the disks are nearly full of expired events; run the groups and archivers that need them")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
@@ -92,6 +93,8 @@ type TopicRetention struct {
 	HeldWriters []string `json:"held_writers,omitempty"`
 	// Paused is set from a recovery that may have lost votes, until members reopen the cluster.
 	Paused bool `json:"paused,omitempty"`
+	// Closed is set if sends wait for that too.
+	Closed bool `json:"closed,omitempty"`
 }
 
 // Hold is why a topic takes no events.
@@ -116,6 +119,7 @@ func Retention(ctx context.Context, client *tallylog.Client, name string) (*Topi
 	standing := &TopicRetention{
 		Age: tallylog.Duration{Duration: time.Duration(r.Age)}, KeptBytes: r.KeptBytes, LimitBytes: r.LimitBytes,
 		RemovedBy: RetentionLimit(wire.LimitName(r.RemovedBy)), HeldLane: r.HeldLane, BesideBytes: r.BesideBytes, Hold: holds[r.Hold], Paused: r.Paused,
+		Closed: r.Paused && identity.AwaitsReopening(blocking.Of(client).Cluster()),
 	}
 	for _, member := range r.HeldWriters {
 		standing.HeldWriters = append(standing.HeldWriters, blocking.Of(client).Cluster().Member(wire.MemberID(member)).GetName())
