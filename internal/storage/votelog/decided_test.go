@@ -23,7 +23,10 @@ func TestOnlyDamageFromTheLatestDecisionOnSetsTheMark(t *testing.T) {
 		"no decision":   {[][]Record{vote(1, 20), vote(1, 20)}, 0},
 		"two decisions": {[][]Record{vote(1, 20), decision(1, 20), vote(2, 20), decision(2, 20), vote(3, 20), vote(3, 20)}, 3},
 		"an old block fetched again": {
-			[][]Record{vote(4, 20), decision(4, 20), vote(5, 20), decision(2, 20), decision(3, 20), decision(4, 20)}, 1,
+			[][]Record{vote(4, 20), decision(4, 20), vote(5, 20), decision(2, 20), decision(3, 20)}, 1,
+		},
+		"the latest decision fetched again": {
+			[][]Record{vote(4, 20), decision(4, 20), vote(5, 20), decision(2, 20), decision(3, 20), decision(4, 20)}, 2,
 		},
 	} {
 		original := simhost.NewDisk(1)
@@ -64,17 +67,22 @@ func TestAVoteThatCameBeforeTheDecisionBelowItIsStillNeeded(t *testing.T) {
 
 func TestVotesAreNeededFromTheFirstAtAnyUndecidedHeight(t *testing.T) {
 	frames := [][]Record{vote(1, 20), vote(2, 20), vote(3, 20), vote(4, 20), decision(1, 20), vote(5, 20), decision(2, 20)}
-	for damaged := range frames {
-		d := simhost.NewDisk(1)
-		l := create(t, d)
-		var starts []int64
-		for _, records := range frames {
-			starts = append(starts, l.files[0].end)
-			must(t, l.Append(records))
-		}
-		d.FlipBit(l.files[0].Name(), starts[damaged]+sealSize)
-		if marked := open(t, d.Mount()).MustRejoin(); marked != (damaged >= 2) {
-			t.Errorf("frame %d: marked %v", damaged, marked)
+	for restart := range len(frames) + 1 { // the last comes after them all
+		for damaged := range frames {
+			d := simhost.NewDisk(1)
+			l := create(t, d)
+			var starts []int64
+			for i, records := range frames {
+				if i == restart {
+					l = open(t, d.Mount())
+				}
+				starts = append(starts, l.files[0].end)
+				must(t, l.Append(records))
+			}
+			d.FlipBit(l.files[0].Name(), starts[damaged]+sealSize)
+			if marked := open(t, d.Mount()).MustRejoin(); marked != (damaged >= 2) {
+				t.Errorf("with a restart before frame %d, and damage to frame %d: marked %v", restart, damaged, marked)
+			}
 		}
 	}
 }

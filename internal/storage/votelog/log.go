@@ -42,7 +42,7 @@ type Log struct {
 	appending sync.Mutex
 	next      uint64 // sequence number
 	wholeFrom uint64 // as in the last synced frame
-	rises     []rise // in this run, as far back as heights may be undecided
+	rises     []rise // as far back as heights may be undecided
 	failed    error
 	opened    uint64    // next, as Open found it
 	anchor    *anchored // may be nil
@@ -60,6 +60,17 @@ type Log struct {
 
 // rise is a frame with a record above all earlier ones.
 type rise struct{ above, sequence uint64 }
+
+func (l *Log) risesWith(next rise) []rise {
+	return slices.Concat(l.rises[max(len(l.rises)-agree.MaxInFlight, 0):], []rise{next})
+}
+
+func highest(records []Record) (height uint64) {
+	for _, r := range records {
+		height = max(height, r.Height)
+	}
+	return height
+}
 
 // file is a segment that holds synced frames.
 type file struct {
@@ -91,9 +102,7 @@ func (f *file) note(sequence uint64, records []Record, end int64) {
 		f.stops = append(f.stops, stop{f.end, f.topHeight})
 	}
 	f.lastSequence, f.lastStart, f.end = sequence, f.end, end
-	for _, r := range records {
-		f.topHeight = max(f.topHeight, r.Height)
-	}
+	f.topHeight = max(f.topHeight, highest(records))
 }
 
 // Append syncs the records, and then a witness of that. A crash keeps all of them or none.
@@ -144,7 +153,7 @@ func (l *Log) append(records []Record, body []byte) error {
 		h.wholeFrom = max(h.wholeFrom, expired[len(expired)-1].lastSequence+1)
 	}
 	// Votes may come before the decisions below them, so a decision frees only the frames before the first such vote.
-	rises := slices.Concat(l.rises[max(len(l.rises)-agree.MaxInFlight, 0):], []rise{{top, h.sequence}})
+	rises := l.risesWith(rise{top, h.sequence})
 	for _, from := range rises {
 		if slices.ContainsFunc(records, func(r Record) bool { return r.Decides && r.Height >= from.above }) {
 			h.wholeFrom = max(h.wholeFrom, from.sequence)
@@ -170,7 +179,7 @@ func (l *Log) append(records []Record, body []byte) error {
 	}
 	l.begun = segment.Segment{}
 	tail.note(l.next, records, tail.end+int64(len(frame)))
-	if slices.ContainsFunc(records, func(r Record) bool { return r.Height > top }) {
+	if highest(records) > top {
 		l.rises = rises
 	}
 	l.next, l.wholeFrom = l.next+1, h.wholeFrom

@@ -91,7 +91,7 @@ func (l *Log) load() (lost bool, err error) {
 	var (
 		last        header
 		lastMissing uint64 // sequence number
-		active      uint64
+		active, top uint64
 		empty       []uint64
 	)
 	for _, seg := range l.series.All() {
@@ -104,6 +104,9 @@ func (l *Log) load() (lost bool, err error) {
 			if !h.seal {
 				found.note(h.sequence, records, end)
 				l.next++
+			}
+			if height := highest(records); height > top {
+				l.rises, top = l.risesWith(rise{top, h.sequence}), height
 			}
 			return true
 		})
