@@ -303,6 +303,9 @@ func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error
 }
 
 func (k *keeper) storeHead(ctx context.Context, h *wire.ArchiveHead) ([]byte, error) {
+	if k.draft.Cluster.Rules() >= identity.EighthRules {
+		h.Format = datedHeadFormat
+	}
 	object, err := k.sign(domainHead, h)
 	if err != nil {
 		return nil, err

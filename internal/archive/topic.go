@@ -19,7 +19,8 @@ import (
 
 const (
 	headObject = "head"
-	headFormat = 1
+	// A head has datedHeadFormat from the eighth rules, whose batches an earlier release would take for damaged.
+	headFormat, datedHeadFormat = 1, 2
 	// maxHeadFields has room for a century's indexes at full load.
 	maxHeadFields = 1 << 21
 
@@ -88,7 +89,7 @@ func parseHead(ctx context.Context, f folder, chain *identity.Chain, stored []by
 	signed, h := &wire.ArchiveSigned{}, &wire.ArchiveHead{}
 	if wire.Decode(stored, signed) != nil || wire.Dropped(stored, signed) || wire.DecodeAtMost(maxHeadFields, signed.Body, h) != nil || h.Format == 0 {
 		return nil, nil, f.changed(headObject)
-	} else if h.Format != headFormat {
+	} else if h.Format > datedHeadFormat {
 		return nil, nil, fmt.Errorf("%s/%s has format %d, so it is damaged or you must %w", f.name, headObject, h.Format, identity.ErrOutdated)
 	}
 	chain, _ = chain.Follow(h.Chain...) // a false link only fails to help

@@ -33,6 +33,7 @@ type EventProof struct {
 	Sealed         *Sealed                `protobuf:"bytes,7,opt,name=sealed,proto3" json:"sealed,omitempty"`                                       // of a proof from an archive, whose event has no attestations, and which has no records
 	Readers        *Attested              `protobuf:"bytes,8,opt,name=readers,proto3" json:"readers,omitempty"`                                     // for whom the event was encrypted, from the sixth rules
 	ReadersOpening []byte                 `protobuf:"bytes,9,opt,name=readers_opening,json=readersOpening,proto3" json:"readers_opening,omitempty"` // if those were added in a later era
+	Rules          uint32                 `protobuf:"varint,10,opt,name=rules,proto3" json:"rules,omitempty"`                                       // that a program needs to read it, from the eighth. It changes no verdict, so nothing signs it
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -128,6 +129,13 @@ func (x *EventProof) GetReadersOpening() []byte {
 		return x.ReadersOpening
 	}
 	return nil
+}
+
+func (x *EventProof) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 // Sealed leads from an event and its commits to a seal that brokers have attested.
@@ -463,7 +471,7 @@ var File_dispute_proto protoreflect.FileDescriptor
 
 const file_dispute_proto_rawDesc = "" +
 	"\n" +
-	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\x0fretention.proto\x1a\fsigned.proto\"\xf0\x02\n" +
+	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\x0fretention.proto\x1a\fsigned.proto\"\x86\x03\n" +
 	"\n" +
 	"EventProof\x12(\n" +
 	"\x05event\x18\x01 \x01(\v2\x12.tallylog.AttestedR\x05event\x12,\n" +
@@ -474,7 +482,9 @@ const file_dispute_proto_rawDesc = "" +
 	"\aopening\x18\x06 \x01(\fR\aopening\x12(\n" +
 	"\x06sealed\x18\a \x01(\v2\x10.tallylog.SealedR\x06sealed\x12,\n" +
 	"\areaders\x18\b \x01(\v2\x12.tallylog.AttestedR\areaders\x12'\n" +
-	"\x0freaders_opening\x18\t \x01(\fR\x0ereadersOpening\"\xef\x01\n" +
+	"\x0freaders_opening\x18\t \x01(\fR\x0ereadersOpening\x12\x14\n" +
+	"\x05rules\x18\n" +
+	" \x01(\rR\x05rules\"\xef\x01\n" +
 	"\x06Sealed\x12&\n" +
 	"\x04head\x18\x01 \x01(\v2\x12.tallylog.AttestedR\x04head\x12)\n" +
 	"\x04last\x18\x02 \x01(\v2\x15.tallylog.ExtractSealR\x04last\x122\n" +

@@ -30,8 +30,13 @@ const (
 
 // EncodeEvent returns the file for the proof of an event.
 func EncodeEvent(p *wire.EventProof) []byte {
-	if facts := p.GetEvent().GetAnswer().GetEvent(); facts != nil && p.Sealed != nil {
+	facts := p.GetEvent().GetAnswer().GetEvent()
+	if facts != nil && p.Sealed != nil {
 		facts.Index = nil // the seal shows it, and earlier releases refuse a proof that has it
+	}
+	// An earlier release would call a dated batch forged, but asks for an upgrade at a field that it does not know.
+	if trailer, err := batch.ParseTrailer(facts.GetTrailer(), len(facts.GetLeaves())/proof.Size); err == nil && trailer.Dated {
+		p.Rules = max(p.Rules, uint32(identity.EighthRules))
 	}
 	return pem.EncodeToMemory(&pem.Block{Type: eventType, Bytes: wire.Encode(p)})
 }
@@ -56,7 +61,11 @@ func Decode(file []byte) (*wire.EventProof, *wire.Evidence, error) {
 		return nil, nil, errors.New("the file holds no whole proof")
 	case block.Type == eventType:
 		p := &wire.EventProof{}
-		return p, nil, decodeWhole(block.Bytes, p)
+		err := decodeWhole(block.Bytes, p)
+		if err == nil && identity.Rules(p.Rules) > identity.NewestRules {
+			err = errUnknownPart
+		}
+		return p, nil, err
 	case block.Type == evidenceType:
 		e := &wire.Evidence{}
 		return nil, e, decodeWhole(block.Bytes, e)
@@ -64,10 +73,12 @@ func Decode(file []byte) (*wire.EventProof, *wire.Evidence, error) {
 	return nil, nil, fmt.Errorf("this version cannot read a %.60q", block.Type)
 }
 
+var errUnknownPart = fmt.Errorf("it has a part that this program does not know, so it is damaged or you must %w", identity.ErrOutdated)
+
 func decodeWhole(b []byte, m proto.Message) error {
 	err := wire.Decode(b, m)
 	if err == nil && wire.Dropped(b, m) {
-		return fmt.Errorf("it has a part that this program does not know, so it is damaged or you must %w", identity.ErrOutdated)
+		return errUnknownPart
 	}
 	return err
 }

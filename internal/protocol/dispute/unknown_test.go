@@ -11,7 +11,9 @@ import (
 func TestAProofFromALaterReleaseIsNotTakenForAForgery(t *testing.T) {
 	later := &wire.EventProof{}
 	later.ProtoReflect().SetUnknown([]byte{0xf8, 0x7f, 1})
-	if _, _, err := Decode(EncodeEvent(later)); !errors.Is(err, identity.ErrOutdated) {
-		t.Errorf("got %v", err)
+	for _, p := range []*wire.EventProof{later, {Rules: uint32(identity.NewestRules + 1)}} {
+		if _, _, err := Decode(EncodeEvent(p)); !errors.Is(err, identity.ErrOutdated) {
+			t.Errorf("got %v", err)
+		}
 	}
 }
