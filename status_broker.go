@@ -102,9 +102,11 @@ func (b BrokerStatus) Hears(id int) bool {
 type StoreState string
 
 // Relays' streams move off a slow or full store, which still feeds consumers. An unlisted
-// one is connected, and only answers its own member's reads.
+// one is connected, and only answers its own member's reads. A linking one has just been listed or
+// started, and lacks a link to another member. That lasts ten seconds at most.
 const (
 	StoreServing     StoreState = "serving"
+	StoreLinking     StoreState = "linking"
 	StoreSlow        StoreState = "slow"
 	StoreFull        StoreState = "full"
 	StoreUnlisted    StoreState = "unlisted"

@@ -2,6 +2,7 @@ package pull
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -183,6 +184,9 @@ func (p *Peers) Arriving() (seats []uint32) {
 
 // Unreached gives, by seat, a bit for each of that member's servers to which there is no connection.
 func (p *Peers) Unreached() (bySeat []uint32) {
+	if p.follows == nil { // as in a store that has yet to hear that it is listed
+		return slices.Repeat([]uint32{math.MaxUint32}, int(p.cfg.Trust.Cluster().Seats()))
+	}
 	for _, s := range p.servers {
 		if s.link.Conn() == nil {
 			seat, _ := p.follows.Roster().PlaceOf(s.Member)

@@ -402,6 +402,19 @@ func TestAnUnlistedStoreOnlyAnswersReads(t *testing.T) {
 	}
 }
 
+func TestAStoreThatHasJustBeenListedClaimsNoLinks(t *testing.T) {
+	r := newRig(t, 2)
+	s := r.stores[0]
+	r.voter.trust.Set(identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) { c.Members[self].Stores = c.Members[self].Stores[1:] }))
+	r.RunFor(time.Minute)
+	r.voter.trust.Set(identitytest.Changed(r.voter.trust.Cluster(), func(c *wire.Cluster) { c.Members[self].Stores = r.keys.Cluster.Member(self).Stores }))
+	r.await("it is listed", time.Second, func() bool { return r.condition(s).State == wire.StoreCondition_SERVING })
+	if c := r.condition(s); !c.Linking || len(c.Unreached) == 0 {
+		t.Errorf("it is at once %v", c)
+	}
+	r.await("it is new no longer", 11*time.Second, func() bool { return !r.condition(s).Linking })
+}
+
 func TestARevocationReachesTheStores(t *testing.T) {
 	r := newRig(t, 1)
 	s := r.stores[0]

@@ -927,6 +927,7 @@ type StoreCondition struct {
 	NewestRules        uint32     `protobuf:"varint,20,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`                      // 0 unless it is connected
 	HasGivenUp         bool       `protobuf:"varint,21,opt,name=has_given_up,json=hasGivenUp,proto3" json:"has_given_up,omitempty"`                       // it is unlisted, and may have bundles that a recovery gave up
 	Problems           []*Problem `protobuf:"bytes,30,rep,name=problems,proto3" json:"problems,omitempty"`                                                // by its own word
+	Linking            bool       `protobuf:"varint,41,opt,name=linking,proto3" json:"linking,omitempty"`                                                 // it came into service so lately that its links may yet be coming up
 	CutPercent         uint32     `protobuf:"varint,40,opt,name=cut_percent,json=cutPercent,proto3" json:"cut_percent,omitempty"`                         // by which its share of the member's work is less than a well store's
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1072,6 +1073,13 @@ func (x *StoreCondition) GetProblems() []*Problem {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *StoreCondition) GetLinking() bool {
+	if x != nil {
+		return x.Linking
+	}
+	return false
 }
 
 func (x *StoreCondition) GetCutPercent() uint32 {
@@ -1371,7 +1379,7 @@ const file_front_proto_rawDesc = "" +
 	"\n" +
 	"RECOVERING\x10\x01\x12\n" +
 	"\n" +
-	"\x06VOTING\x10\x02\"\xff\x04\n" +
+	"\x06VOTING\x10\x02\"\x99\x05\n" +
 	"\x0eStoreCondition\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x124\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1e.tallylog.StoreCondition.StateR\x05state\x12\x0e\n" +
@@ -1391,7 +1399,8 @@ const file_front_proto_rawDesc = "" +
 	"\fnewest_rules\x18\x14 \x01(\rR\vnewestRules\x12 \n" +
 	"\fhas_given_up\x18\x15 \x01(\bR\n" +
 	"hasGivenUp\x12-\n" +
-	"\bproblems\x18\x1e \x03(\v2\x11.tallylog.ProblemR\bproblems\x12\x1f\n" +
+	"\bproblems\x18\x1e \x03(\v2\x11.tallylog.ProblemR\bproblems\x12\x18\n" +
+	"\alinking\x18) \x01(\bR\alinking\x12\x1f\n" +
 	"\vcut_percent\x18( \x01(\rR\n" +
 	"cutPercent\"G\n" +
 	"\x05State\x12\x0f\n" +

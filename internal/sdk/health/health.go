@@ -58,6 +58,7 @@ func Judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, lied []bool,
 		if b.ExecutedTime != 0 {
 			b.Behind = max(b.middleClock(middle).Sub(time.Unix(0, b.ExecutedTime)), 0).Round(time.Millisecond)
 		}
+		s.findLinkedStores(b)
 		s.findCutOffStores(b)
 		if kind, text := s.fault(b, now.Add(middle)); kind != "" {
 			s.complain(kind, b.Member, "%s", text)

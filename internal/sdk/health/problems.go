@@ -67,6 +67,8 @@ func (s *Report) clusterProblems(cluster *identity.Cluster) []Problem {
 	switch {
 	case voters < s.Quorum:
 		add(ProblemQuorum, "only %d brokers say that they vote, and writes need %d", voters, s.Quorum)
+	case s.Spare < 0 && len(s.sound()) >= s.Quorum:
+		add(ProblemQuorum, "%d brokers are sound, but at most %d of them have all links to each other, and writes need %d", len(s.sound()), s.Quorum+s.Spare, s.Quorum)
 	case s.Spare < 0:
 		add(ProblemQuorum, "only %d brokers are sound, and writes need %d that all hear each other", len(s.sound()), s.Quorum)
 	case s.Leader == nil:

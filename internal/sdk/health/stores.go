@@ -27,7 +27,12 @@ func vetStores(stores []*wire.StoreCondition) []*wire.StoreCondition {
 }
 
 // StateOf words a store's state.
-func StateOf(s *wire.StoreCondition) string { return strings.ToLower(s.State.String()) }
+func StateOf(s *wire.StoreCondition) string {
+	if s.State == wire.StoreCondition_SERVING && s.Linking {
+		return "linking"
+	}
+	return strings.ToLower(s.State.String())
+}
 
 // Lists reports whether the broker says that its member lists a store.
 func (b Broker) Lists(address string) bool {
@@ -85,6 +90,19 @@ func (s *Report) findCutOffStores(b *Broker) {
 		}
 		if b.listsStores() && quorum.Count(s.Brokers, misses) >= s.Quorum {
 			b.Stores[e.place].State, b.Stores[e.place].Problem = wire.StoreCondition_UNREACHABLE, "it reaches its broker, but the other members cannot reach it"
+		}
+	}
+}
+
+// findLinkedStores lets a new store count as serving once all its links to voting members are up. A liar can delay that
+// only for the few seconds in which the store's own broker calls it new.
+func (s *Report) findLinkedStores(b *Broker) {
+	for _, e := range b.ends() {
+		unlinked := func(other Broker) bool {
+			return other.ID != b.ID && other.votes() && slices.ContainsFunc(other.ends(), func(theirs end) bool { return !e.reaches(theirs) || !theirs.reaches(e) })
+		}
+		if b.listsStores() && !slices.ContainsFunc(s.Brokers, unlinked) {
+			b.Stores[e.place].Linking = false
 		}
 	}
 }

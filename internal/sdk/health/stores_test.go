@@ -104,3 +104,34 @@ func TestACutToOneOfTwoStoresIsAProblem(t *testing.T) {
 		t.Errorf("%d spare, and %v", s.Spare, s.Problems)
 	}
 }
+
+func TestANewStoreServesOnlyOnceItsLinksAreUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		trouble func(answers)
+		want    string
+	}{
+		"all are up":                {func(answers) {}, "serving"},
+		"it has yet to reach one":   {func(a answers) { a[1].Stores[0].Unreached = []uint32{4: 1} }, "linking"},
+		"one has yet to reach it":   {func(a answers) { a[4].Unreached = []uint32{1: 1} }, "linking"},
+		"only its sibling is late":  {func(a answers) { a[4].Unreached = []uint32{1: 0b10} }, "serving"},
+		"the other is down":         {func(a answers) { a[1].Stores[0].Unreached, a[4] = []uint32{4: 1}, &wire.BrokerStatus{} }, "serving"},
+		"a liar goes on denying it": {func(a answers) { a[1].Stores[0].Linking, a[4].Unreached = false, []uint32{1: 1} }, "serving"},
+	} {
+		all := healthyAnswers().withStores(serving, serving)
+		all[1].Stores[0].Linking = true
+		c.trouble(all)
+		if got := StateOf(all.judged().Brokers[1].Stores[0]); got != c.want {
+			t.Errorf("%s: it is %s", name, got)
+		}
+	}
+}
+
+func TestAQuorumThatLacksOnlyLinksIsCalledSo(t *testing.T) {
+	all := healthyAnswers()
+	for _, b := range all[:3] {
+		b.Unreached = []uint32{1, 1, 1, 1, 1, 1, 1}
+	}
+	if got := all.judged().Problems[0].Text; got != "7 brokers are sound, but at most 4 of them have all links to each other, and writes need 5" {
+		t.Error(got)
+	}
+}

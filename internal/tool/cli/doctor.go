@@ -99,6 +99,8 @@ func checkCluster(ctx context.Context, c *tallylog.Client) ([]checkup, error) {
 	// Only a quorum can list the relays. Asking also brings this client's list of stores up to date.
 	if status.Spare >= 0 {
 		all = append(all, examineRelays(ctx, c)...)
+	} else {
+		all = append(all, checkup{Check: "relay", Subject: thisMachine, Found: "cannot list them without a quorum"}.passes(false, "run this again once there is one"))
 	}
 	return withProblems(append(all, examineStores(ctx, c, status)...), status.Problems), nil
 }
@@ -308,7 +310,7 @@ func checkStore(b tallylog.BrokerStatus, store tallylog.StoreStatus, dialled err
 	case dialled != nil:
 		c.Found = dialled.Error()
 		return c.passes(false, reachFix(store.Address))
-	case b.State != tallylog.Unreachable && store.State != tallylog.StoreServing:
+	case b.State != tallylog.Unreachable && store.State != tallylog.StoreServing && store.State != tallylog.StoreLinking: // whose links have a check of their own
 		c.Found += ", but its broker finds it " + string(store.State) + when(store.Problem != "", " ("+store.Problem+")")
 		return c.passes(false, "see the store's log and disk, and that it and "+b.Address+" can dial each other")
 	}

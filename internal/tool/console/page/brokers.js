@@ -4,9 +4,10 @@ import { addressOf, link } from "./address.js";
 import { $, chosen, facts, html, show, table } from "./dom.js";
 import { bytes, count, moment, plural } from "./format.js";
 
-const storeLevels = { serving: "good", slow: "warn", full: "warn", unreachable: "bad", unlisted: "idle", unknown: "idle" };
+const storeLevels = { serving: "good", linking: "idle", slow: "warn", full: "warn", unreachable: "bad", unlisted: "idle", unknown: "idle" };
 const storeMeanings = {
   serving: "It takes new events, and feeds consumers.",
+  linking: "It has just come into service, and its links to other members are not all up yet.",
   slow: "It is slower than its siblings, so new events go to them. It still feeds consumers.",
   full: "Its disk is full, so new events go to its siblings. It still feeds consumers.",
   unreachable: "It is not connected.",
