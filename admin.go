@@ -254,7 +254,7 @@ func (a Admin) readProposal(ctx context.Context, list *wire.ClusterInfo, id stri
 	if err != nil {
 		return nil, err
 	}
-	current, err := a.client.conn.Profile.Genesis.Next(list.GetCluster())
+	current, err := a.client.conn.Cluster().Instead(list.GetCluster()) // in the present era
 	if err != nil {
 		return nil, err
 	}

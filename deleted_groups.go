@@ -13,7 +13,8 @@ import (
 // DeletedGroup is a group that once had a name. One that had several topics is listed once for each.
 type DeletedGroup struct {
 	// ID finds its ledger, as [HistoryFilter.GroupID]. It is 0 for a group of the cluster file or of the first rules.
-	ID    uint64
+	ID uint64
+	// Topic is # and its id if the topic is deleted too, and another has taken its place.
 	Topic string
 }
 
@@ -21,7 +22,7 @@ type DeletedGroup struct {
 // It lacks those that were deleted under the first rules, which kept no history.
 func (c *Client) DeletedGroups(ctx context.Context, name string) ([]DeletedGroup, error) {
 	groups, _, err := blocking.InOneHistory(ctx, c.conn, func(ctx context.Context) (groups []DeletedGroup, _ error) {
-		lives, err := c.pastLives(ctx, name)
+		lives, _, err := c.pastLives(ctx, name)
 		for _, l := range lives {
 			for _, topic := range l.topics {
 				groups = append(groups, DeletedGroup{l.id, identity.TopicName(c.conn.Cluster().Config, topic)})
@@ -48,15 +49,15 @@ func (l pastLife) described(id uint64) *wire.Result {
 }
 
 // pastLives goes by the changes of the configuration, since a group's id is the height of the one that made it.
-func (c *Client) pastLives(ctx context.Context, name string) ([]pastLife, error) {
+func (c *Client) pastLives(ctx context.Context, name string) ([]pastLife, identity.LastTerms, error) {
 	changes, current, err := c.conn.AppliedChanges(ctx)
 	if err == nil && current.GetVersion() > c.conn.Cluster().Version() {
 		_, err = c.conn.Describe(ctx) // a topic may be new to this client
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return livesIn(changes, name), nil
+	return livesIn(changes, name), identity.LastTermsIn(changes, current), nil
 }
 
 // formerNames returns, in order, those of the groups that any change found there.

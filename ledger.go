@@ -133,7 +133,7 @@ func newHistoryEntry(cluster *identity.Cluster, r foundEntry) HistoryEntry {
 		Group: r.Group, GroupID: r.GroupId, Height: r.Height, Time: time.Unix(0, r.Time), Lane: int(r.Lane), Epoch: r.Epoch, Worker: r.Worker, Position: r.position,
 	}
 	if len(r.Topics) > 0 {
-		entry.Topic = cluster.Topic(wire.TopicID(r.Topic)).GetName()
+		entry.Topic = identity.TopicName(cluster.Config, wire.TopicID(r.Topic))
 	}
 	if r.Worker != 0 {
 		entry.Member = cluster.Member(wire.MemberID(r.Member)).GetName()

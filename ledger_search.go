@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -30,14 +31,17 @@ func (c *Client) newSearch(ctx context.Context, filter HistoryFilter, kind wire.
 	if err != nil {
 		return search{}, err
 	}
-	if slices.ContainsFunc(g.topics, func(id wire.TopicID) bool { return c.conn.Cluster().Topic(id) == nil }) {
-		return search{}, fmt.Errorf("%w: group %q %w", ErrRefused, filter.Group, ErrNotFound)
+	cluster := c.conn.Cluster()
+	place := slices.IndexFunc(g.topics, func(id wire.TopicID) bool { return g.terms[id] != nil && g.terms[id].Name == filter.Topic })
+	if place < 0 {
+		if place, err = placeOf(cluster.Config, filter.Group, g.topics, filter.Topic); err != nil {
+			return search{}, invalid(err)
+		}
 	}
-	place, err := placeOf(c.conn.Cluster().Config, filter.Group, g.topics, filter.Topic)
-	if err != nil {
-		return search{}, invalid(err)
+	if cluster.Topic(g.topics[place]) == nil {
+		return search{}, client.RefusalError(identity.TopicAbsence(cluster.Config, g.topics[place]))
 	}
-	q, err := filter.query(c.conn.Cluster(), g.topics[place], kind)
+	q, err := filter.query(cluster, g.topics[place], kind)
 	if err != nil {
 		return search{}, err
 	}
@@ -99,6 +103,7 @@ type foundGroup struct {
 	// described has its identity, and the height of its deletion or else the present one.
 	described *wire.Result
 	deleted   bool
+	terms     identity.LastTerms // if it is deleted
 }
 
 func (c *Client) findGroup(ctx context.Context, filter HistoryFilter) (foundGroup, error) {
@@ -120,7 +125,9 @@ func (c *Client) findGroup(ctx context.Context, filter HistoryFilter) (foundGrou
 	if identity.OwnerOf(filter.Group) != "" {
 		same = cluster.OwnGroup(filter.Group).GetId() == now.GetGroup().GetInfo().GetIdentity().GetId()
 	}
-	if same {
+	if same && cluster.Group(filter.Group) == nil {
+		return foundGroup{}, fmt.Errorf("%w: group %q %w", ErrRefused, filter.Group, ErrNotFound)
+	} else if same {
 		return foundGroup{topics: lane.TopicsOf(cluster.Group(filter.Group)), described: now}, nil
 	}
 	return c.findGroup(ctx, filter)
@@ -128,13 +135,13 @@ func (c *Client) findGroup(ctx context.Context, filter HistoryFilter) (foundGrou
 
 // findDeletedGroup may fail, if there is no such group, with why the name could not be described.
 func (c *Client) findDeletedGroup(ctx context.Context, name string, id uint64, undescribed error) (foundGroup, error) {
-	lives, err := c.pastLives(ctx, name)
+	lives, terms, err := c.pastLives(ctx, name)
 	if err != nil {
 		return foundGroup{}, err
 	}
 	for _, l := range lives {
 		if id == l.id || l.id == 0 && id == l.follows {
-			return foundGroup{topics: l.topics, described: l.described(id), deleted: true}, nil
+			return foundGroup{topics: l.topics, described: l.described(id), deleted: true, terms: terms}, nil
 		}
 	}
 	if undescribed != nil {

@@ -36,7 +36,7 @@ type Finding struct {
 
 // ProvenEvent is an event, its place, and what groups had done with it when the proof was made.
 type ProvenEvent struct {
-	// Topic is the name that brokers signed. If they signed none, it is that in the cluster file, or else a number.
+	// Topic is the name that brokers signed. If they signed none, it is that in the cluster file, or else # and its id.
 	Topic string
 	Record
 	// DisclosedBy names the members that signed for the key of an encrypted event, with commas between. A writer has keys
@@ -131,7 +131,7 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 		// No member may add alone to what others' proofs say, or cost.
 		foreign := identity.OwnerOf(group.Name) != "" && group.Members[0] != uint32(c.conn.Core.Credential.Member)
 		topics := lane.TopicsOf(group)
-		if !topics.Has(wire.TopicID(topic.Id)) || foreign || !c.mayReadHistory(group.Name, topics) {
+		if !topics.Has(wire.TopicID(topic.Id)) || foreign || !c.mayReadHistory(c.conn.Cluster(), group.Name, topics) {
 			continue
 		}
 		described, err := c.describeGroup(ctx, group.Name)
@@ -160,8 +160,8 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 }
 
 // mayReadHistory is for a client that may read one of the group's topics.
-func (c *Client) mayReadHistory(group string, topics lane.Topics) bool {
-	cluster, peer := c.conn.Cluster(), c.conn.Core.Credential.Current().Peer
+func (c *Client) mayReadHistory(cluster *identity.Cluster, group string, topics lane.Topics) bool {
+	peer := c.conn.Core.Credential.Current().Peer
 	closed := func(topic wire.TopicID) bool {
 		return !cluster.MayRead(peer.Member, topic) || cluster.TopicDenial(peer, topic) != nil
 	}
@@ -172,17 +172,18 @@ func (c *Client) proveDeletedGroups(ctx context.Context, p *wire.EventProof) err
 	if cluster := c.conn.Cluster(); cluster.Version() == 1 || !cluster.Rules().KeepHistory() {
 		return nil // it has no record of any
 	}
-	changes, _, err := c.conn.AppliedChanges(ctx)
+	changes, current, err := c.conn.AppliedChanges(ctx)
 	if err != nil {
 		return err
 	}
+	cluster := identity.LastTermsIn(changes, current).RecalledIn(c.conn.Cluster())
 	for _, name := range formerNames(changes) {
 		for _, l := range livesIn(changes, name) {
-			if l.topics.Has(wire.TopicID(p.Event.Query.GetEvent().Topic)) && l.deletedAt >= p.Event.Answer.Event.Height && c.mayReadHistory(name, l.topics) {
+			if l.topics.Has(wire.TopicID(p.Event.Query.GetEvent().Topic)) && l.deletedAt >= p.Event.Answer.Event.Height && c.mayReadHistory(cluster, name, l.topics) {
 				records, requests := p.Records, p.Requests
 				err := c.proveRecords(ctx, p, name, l.described(l.id))
 				// A group from the first rules is not for every reader.
-				if errors.Is(err, ErrDenied) {
+				if errors.Is(err, ErrDenied) && !l.topics.Several() {
 					p.Records, p.Requests = records, requests
 				} else if err != nil {
 					return err
@@ -217,14 +218,22 @@ func (c *Client) disclose(ctx context.Context, p *wire.EventProof) error {
 func (c *Client) second(ctx context.Context, p *wire.EventProof) error {
 	cluster, own := c.conn.Cluster(), c.conn.Core.Credential.Current()
 	e, err := dispute.EventOf(p)
-	if err != nil || cluster.Rules() < identity.SixthRules || !own.Peer.Roles.Has(identity.Reader) || !cluster.MayRead(own.Member, e.Lane.Topic) {
+	if err != nil || cluster.Rules() < identity.SixthRules || !own.Peer.Roles.Has(identity.Reader) {
 		return err
 	}
+	// Brokers give these only to the topic's readers, who are its last ones if it has been forgotten.
 	readers, err := c.conn.Ask(ctx, e.ReadersQuery())
 	if errors.Is(err, ErrDenied) {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if cluster.Topic(e.Lane.Topic) == nil { // its keys come from its name
+		changes, current, err := c.conn.AppliedChanges(ctx)
+		if err != nil {
+			return err
+		}
+		cluster = identity.LastTermsIn(changes, current).RecalledIn(cluster)
 	}
 	if p.Readers == nil {
 		if p.Readers = readers; !bytes.Equal(p.Opening, cluster.Era().Opening) {
@@ -305,13 +314,13 @@ func (c *Client) ProveLie(ctx context.Context, broker int) ([]byte, error) {
 // newProvenEvent takes the era in which the proof was made.
 func newProvenEvent(cluster *identity.Cluster, era *identity.Era, e *dispute.Event) *ProvenEvent {
 	p := &ProvenEvent{
-		Topic:  cmp.Or(e.Facts.TopicName, cluster.Topic(e.Lane.Topic).GetName(), fmt.Sprint(e.Lane.Topic)),
+		Topic:  cmp.Or(e.Facts.TopicName, identity.TopicName(cluster.Config, e.Lane.Topic)),
 		Record: newRecord(cluster, e.Lane.Number, e.Offset, e.Event, e.Origin),
 		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session, DisclosedBy: strings.Join(e.Disclosers, ", "),
 		SpareSigners: e.Spare, Renew: e.Spare < cluster.Faulty(),
 	}
 	for _, in := range e.Inputs() {
-		topic := cmp.Or(cluster.Topic(wire.TopicID(in.Topic)).GetName(), fmt.Sprint(in.Topic))
+		topic := identity.TopicName(cluster.Config, wire.TopicID(in.Topic))
 		p.PossibleInputs = append(p.PossibleInputs, ProvenInputs{in.Group, in.Worker, topic, int(in.Lane), in.From, in.To})
 	}
 	if len(p.PossibleInputs) == 1 {

@@ -141,7 +141,6 @@ func Topics(ctx context.Context, b bucket.Bucket, c *identity.Cluster, m wire.Me
 			return nil, err
 		}
 	}
-	names = names[:min(len(names), 2*identity.MaxTopics)] // recoveries may have given some up
 	for _, t := range c.Config.Topics {
 		if isListed(t, m) {
 			names = append(names, t.Name)

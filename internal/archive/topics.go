@@ -19,6 +19,8 @@ const (
 	topicsObject = "_topics"
 	// listTries is far above the rounds that rivals need, since each adds all of its own topics at once.
 	listTries = 64
+	// maxListed is a topic a day for over a century. It bounds what a false list can cost.
+	maxListed = 1 << 16
 )
 
 // listedTopics returns what the bucket says, which only the heads can bear out.
@@ -29,8 +31,14 @@ func listedTopics(ctx context.Context, b bucket.Bucket) ([]string, error) {
 
 func readList(ctx context.Context, b bucket.Bucket) (stored []byte, names []string, err error) {
 	stored, err = b.Get(ctx, topicsObject, 0, maxObject)
-	text := string(stored[:min(len(stored), identity.MaxTopics<<8)])
-	names = slices.DeleteFunc(strings.Fields(text), func(name string) bool { return identity.CheckName("topic", name) != nil })
+	text := string(stored)
+	for name := range strings.FieldsSeq(text) {
+		if identity.CheckName("topic", name) != nil {
+			continue
+		} else if names = append(names, name); len(names) > maxListed {
+			return nil, nil, fmt.Errorf("%s names over %d topics: if that is false, delete it, and it is made again, or else begin another archive", topicsObject, maxListed)
+		}
+	}
 	if err == nil && text != strings.Join(names, "\n")+"\n" {
 		err = fmt.Errorf("%s: %w", topicsObject, ErrChanged)
 	}

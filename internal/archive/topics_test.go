@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 )
 
 // wantAllListed has writers that share nothing but the bucket add a topic each.
@@ -89,4 +90,21 @@ func TestACopyFailsIfItsKeyMayNotSeeWhetherAFolderIsATopic(t *testing.T) {
 		wantError(c, c.copy(partSighted{b}, to), "may lack a topic")
 		c.wantWhole(to, 0)
 	})
+}
+
+func TestNoTopicIsLeftOffALongList(t *testing.T) {
+	b, c := newMemory(), identitytest.New(4, 1).Cluster
+	var want []string
+	for i := range 1100 {
+		want = append(want, fmt.Sprintf("%064d", i))
+	}
+	must(t, list(t.Context(), b, want[1:]...))
+	must(t, list(t.Context(), b, want[0]))
+	if got, err := Topics(t.Context(), b, c, 0, true); err != nil || !slices.Equal(got, want) {
+		t.Errorf("an archiver keeps up %d topics of %d: %v", len(got), len(want), err)
+	}
+	b.objects[topicsObject] = []byte(strings.Repeat("a\n", maxListed+1))
+	if _, err := Topics(t.Context(), b, c, 0, true); err == nil {
+		t.Error("a list past the limit was taken in part")
+	}
 }

@@ -21,6 +21,7 @@ Under the seventh rules, a proposal may *forget* a topic that was deleted in an 
 - **Names.** Certificates, topic keys, archives' folders and Kafka's topic ids go by the name. Brokers refuse any name that the history of votes has.
 - **Events.** Agreement cannot know whether retention has finished with a topic, so whatever is left goes at once. That is why archives must be unlisted first. An unlisted archiver would stop expiring steps once it could not see the age, so members must clear that too.
 - **Private topics.** A forgotten id counts as private, with no readers. The first version made it public, as any unknown id is, so a producer would have made a turned-back batch again in the clear.
+- **What outlives it,** such as another topic's commits, is judged by [its last name and readers](../bugs/proofs/forgotten-topic-hides-commits.md).
 - **Chapters.** Floors list their topics' ids once there is a gap. An id in a gap keeps nothing, and later chapters leave out its lanes. The forgetting block always ends a chapter. Otherwise a broker that restarted from an unfinished one would drop those lanes earlier than the rest.
 - **Recoveries.** One that gives up the vote brings the deleted topic back, and gives the new id again. That was already so for any new topic, and clients and proofs go by the era.
 

@@ -144,7 +144,7 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 	}
 	next, err := s.cluster.Succeed(s.proposed(op))
 	if err == nil {
-		err = cmp.Or(checkSixth(s.cluster, next), checkForgetting(s, next))
+		err = cmp.Or(checkEffectsUnder(s.cluster.Rules(), s.cluster, next), checkForgetting(s, next))
 	}
 	if err != nil {
 		return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
@@ -162,15 +162,18 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 
 // CheckEffects refuses a next configuration that would do harm which its table does not show.
 func CheckEffects(c, next *identity.Cluster) error {
-	return cmp.Or(c.CheckPrivacy(next), c.CheckLeaver(next))
+	return checkEffectsUnder(identity.NewestRules, c, next)
 }
 
-// checkSixth is CheckEffects for brokers. Under earlier rules, only proposers and approvers can refuse.
-func checkSixth(c, next *identity.Cluster) error {
-	if c.Rules() < identity.SixthRules {
-		return nil
+// checkEffectsUnder is the part of CheckEffects that brokers enforce under some rules. Only proposers and approvers can refuse the rest.
+func checkEffectsUnder(rules identity.Rules, c, next *identity.Cluster) (err error) {
+	if rules >= identity.SixthRules {
+		err = cmp.Or(c.CheckPrivacy(next), c.CheckLeaver(next))
 	}
-	return CheckEffects(c, next)
+	if rules >= identity.EighthRules {
+		err = cmp.Or(err, identity.CheckPause(c, next))
+	}
+	return err
 }
 
 func (s *State) proposal(id []byte) (*proposal, *wire.Refusal) {

@@ -102,11 +102,19 @@ func (s *State) crowdHasJustPublished() bool {
 
 // checkAdvanceKeys never refuses the keys of topics that were voted, so a member can always shut out a reader.
 func (s *State) checkAdvanceKeys(id wire.MemberID, wanted *wire.Member) *wire.Refusal {
+	if advanceSizer(s.cluster)(wanted) > 0 && AdvanceSpent(s.cluster, s.history, id) {
+		return wire.Refuse(wire.Refusal_LIMIT, "until the next vote, the member may publish no more keys for topics that do not exist: make those topics, or revoke the certificates that name them")
+	}
+	return nil
+}
+
+// advanceSizer counts the bytes of members' keys for topics that do not exist.
+func advanceSizer(c *identity.Cluster) func(...*wire.Member) int {
 	voted := map[string]bool{"": true}
-	for _, t := range s.cluster.Config.Topics {
+	for _, t := range c.Config.Topics {
 		voted[t.Name] = true
 	}
-	sizeIn := func(members ...*wire.Member) (size int) {
+	return func(members ...*wire.Member) (size int) {
 		for _, m := range members {
 			for i, k := range identity.TopicKeys(m) {
 				if !voted[k.Topic] {
@@ -116,21 +124,19 @@ func (s *State) checkAdvanceKeys(id wire.MemberID, wanted *wire.Member) *wire.Re
 		}
 		return size
 	}
-	if sizeIn(wanted) == 0 {
-		return nil
-	}
-	added := 0
-	for _, change := range slices.Backward(s.history) {
+}
+
+// AdvanceSpent reports whether a member may publish no key for a topic that does not exist, until the next vote.
+func AdvanceSpent(c *identity.Cluster, history []*wire.AppliedChange, id wire.MemberID) bool {
+	sizeIn, added := advanceSizer(c), 0
+	for _, change := range slices.Backward(history) {
 		if by := publisher(change); by == wire.NoMember {
 			break
 		} else if by == id {
 			added += sizeIn(change.Before.GetMembers()...) + sizeIn(change.After.GetMembers()...)
 		}
 	}
-	if added >= advanceBytes {
-		return wire.Refuse(wire.Refusal_LIMIT, "until the next vote, the member may publish no more keys for topics that do not exist: make those topics, or revoke the certificates that name them")
-	}
-	return nil
+	return added >= advanceBytes
 }
 
 // checkParticipantsKeys allows a publication for each number that it may revoke and each private topic that it was voted into.

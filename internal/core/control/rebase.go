@@ -26,7 +26,7 @@ func (s *State) rebaseProposals(now *identity.Cluster) {
 		p.rebased = merged
 		next, err := now.Succeed(merged)
 		// A topic that was made beside an admission would leave the newcomer out, and so be private.
-		return err != nil || s.checkAbsent(next) != nil || checkSixth(now, next) != nil || now.Rules() >= identity.FifthRules &&
+		return err != nil || s.checkAbsent(next) != nil || checkEffectsUnder(now.Rules(), now, next) != nil || now.Rules() >= identity.FifthRules &&
 			!slices.EqualFunc(merged.Topics, next.Config.Topics, func(a, b *wire.Topic) bool { return a.Private == b.Private })
 	})
 }

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -49,5 +50,35 @@ func TestAfterARecoveryThatMayLoseVotesNothingGoesUntilMembersReopenInThatEra(t 
 				t.Error("nothing goes once retention is resumed")
 			}
 		})
+	}
+}
+
+func TestNoTopicIsForgottenWhileRetentionIsPaused(t *testing.T) {
+	l := newLog()
+	mustVote(t, l, creating("old"), creating("last"))
+	mustVote(t, l, deleting("old"))
+	recoverLosingVotes(t, l, control.SerialStep)
+	if _, refusal := vote(l, forgetting("old")); !strings.Contains(refusal, "tallylog cluster reopen") {
+		t.Fatalf("forgetting it gives %q", refusal)
+	}
+	mustVote(t, l, forgetting("old"), reopening(control.SerialStep))
+}
+
+func reopening(era uint64) func(*wire.Cluster) {
+	return func(c *wire.Cluster) { c.Settings.ReopenedIn = era }
+}
+
+func TestAVoteReopensOnlyThePresentEra(t *testing.T) {
+	l := newLog()
+	if _, refusal := vote(l, reopening(control.SerialStep)); refusal == "" {
+		t.Error("a recovery that is yet to come was reopened")
+	}
+	recoverLosingVotes(t, l, control.SerialStep)
+	if _, refusal := vote(l, reopening(2*control.SerialStep)); refusal == "" {
+		t.Error("the next recovery was reopened")
+	}
+	mustVote(t, l, reopening(control.SerialStep))
+	if _, refusal := vote(l, reopening(0)); refusal == "" {
+		t.Error("the cluster was closed again")
 	}
 }

@@ -1,6 +1,11 @@
 package identity
 
-import "github.com/tallyway/tallylog/internal/format/wire"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
 
 // ClosedBecause is why a cluster awaits reopening, and the way forward.
 const ClosedBecause = "a recovery may have lost votes: members must repeat them, and then approve tallylog cluster reopen"
@@ -29,4 +34,17 @@ func ReadingClosure(c *Cluster, p Peer) *wire.Refusal {
 		return nil
 	}
 	return Closure(c)
+}
+
+// CheckPause refuses a next configuration that would remove events while retention is paused, or reopen in advance.
+func CheckPause(c, next *Cluster) error {
+	if era := next.Config.Settings.GetReopenedIn(); era != c.Config.Settings.GetReopenedIn() && era != c.era.Serial {
+		return errors.New("a vote can reopen the cluster only after its last recovery, and cannot close it")
+	}
+	for _, t := range c.Config.Topics {
+		if next.Topic(wire.TopicID(t.Id)) == nil && RetentionPaused(next) {
+			return fmt.Errorf("this needs the place of the deleted topic %s, whose events are kept since %s", t.Name, ClosedBecause)
+		}
+	}
+	return nil
 }

@@ -33,6 +33,32 @@ func TopicName(config *wire.Cluster, id wire.TopicID) string {
 	return cmp.Or(TopicIn(config, id).GetName(), fmt.Sprint("#", id))
 }
 
+// LastTerms has topics as they last were, whether or not they have been forgotten since.
+type LastTerms map[wire.TopicID]*wire.Topic
+
+// LastTermsIn finds all that a cluster has had, given its history of votes and the configuration that this leads to.
+func LastTermsIn(history []*wire.AppliedChange, now *wire.Cluster) LastTerms {
+	all := LastTerms{}
+	note := func(part *wire.Cluster) {
+		for _, t := range part.GetTopics() {
+			all[wire.TopicID(t.Id)] = t
+		}
+	}
+	for _, change := range history {
+		note(change.GetBefore())
+	}
+	note(now)
+	return all
+}
+
+// RecalledIn returns the same cluster, in which a forgotten topic's id gives its last name and readers. Whatever
+// outlives a topic must be judged so, as other topics' commits and archived events do. Execution never may.
+func (topics LastTerms) RecalledIn(c *Cluster) *Cluster {
+	next := *c
+	next.recalled = topics
+	return &next
+}
+
 // TopicAbsence says why an id names no live topic, or is nil if it names one.
 func TopicAbsence(config *wire.Cluster, id wire.TopicID) *wire.Refusal {
 	switch topic := TopicIn(config, id); {

@@ -130,6 +130,9 @@ func (s settled) keepNote(dir string, f *member.Folder) error {
 }
 
 func (s settled) noteHolders(f *member.Folder) {
+	if len(s.Postponed) > 0 {
+		note("there is no room for the keys of %s, which certificates name: run tallylog cert reading-keys when such a topic is made", strings.Join(s.Postponed, ", "))
+	}
 	for _, holder := range s.Holders {
 		noteHandOut(f, holder)
 	}

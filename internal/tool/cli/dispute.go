@@ -42,7 +42,12 @@ func (a *app) prove() *cobra.Command {
 		if err != nil {
 			return badInput(err)
 		}
-		return a.printProof(c.RenewProof(ctx, proof))
+		if proof, err = c.RenewProof(ctx, proof); err == nil {
+			if found, err := c.Verify(proof); err == nil && found.Event.Claimed != nil {
+				note("Its contents are still only claimed: have another of the topic's readers, with a profile that can open the event, renew it too.")
+			}
+		}
+		return a.printProof(proof, err)
 	})
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if cmd.Flags().Changed("renew") && len(args) == 0 {

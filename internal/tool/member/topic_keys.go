@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -37,6 +38,8 @@ type KeysPlan struct {
 	Publication *wire.Request
 	// New lists the keys that it brings, and Replaced those of them that take the place of one that a revoked holder has.
 	New, Replaced []identity.TopicKey
+	// Postponed names the topics, yet to be made, for whose keys it has no room.
+	Postponed []string
 	// Backlogs are what limited holders need grants for, once the publication is in force.
 	Backlogs []Backlog
 	// Holders need their files again.
@@ -68,7 +71,9 @@ func (f *Folder) PlanKeys(c *identity.Cluster, history []*wire.AppliedChange, wh
 	}
 	var next []identity.TopicKey
 	if p.publishes() {
-		if next, err = p.next(why); err != nil {
+		var topics []string
+		topics, plan.Postponed = p.topics(history, why)
+		if next, err = p.next(topics, why); err != nil {
 			return plan, err
 		}
 	}
@@ -222,7 +227,7 @@ func (p *planner) base(why Purpose) (*ecdh.PrivateKey, error) {
 }
 
 // next returns the list that the member should have, or nil if the one in force will do.
-func (p *planner) next(why Purpose) ([]identity.TopicKey, error) {
+func (p *planner) next(topics []string, why Purpose) ([]identity.TopicKey, error) {
 	base, err := p.base(why)
 	if err != nil {
 		return nil, err
@@ -230,7 +235,7 @@ func (p *planner) next(why Purpose) ([]identity.TopicKey, error) {
 	own := identity.TopicKey{Public: base.PublicKey().Bytes()}
 	next, due := []identity.TopicKey{own}, !bytes.Equal(own.Public, p.inForce("").Public)
 	due = due || why.Newcomer == nil && slices.ContainsFunc(identity.TopicKeys(p.cluster.Member(p.self)), p.leaks) // even one that is to be dropped
-	for _, topic := range p.topics() {
+	for _, topic := range topics {
 		k := p.inForce(topic)
 		leaks := why.Newcomer == nil && p.leaks(k)
 		if k.Generation == 0 || leaks || private.SecretOf(k, []*ecdh.PrivateKey{base}) == nil {
@@ -251,22 +256,46 @@ func (p *planner) next(why Purpose) ([]identity.TopicKey, error) {
 
 // topics names all that get a key, and not only those that need one now. That saves publications, and no
 // later limited holder can open what goes under the member's own key.
-func (p *planner) topics() (names []string) {
+func (p *planner) topics(history []*wire.AppliedChange, why Purpose) (names, postponed []string) {
 	if p.cluster.Participant(p.self) { // which may publish no others
-		return p.cluster.PrivateTopicsOf(p.self)
+		return p.cluster.PrivateTopicsOf(p.self), nil
 	}
 	for _, t := range p.cluster.Config.Topics {
 		names = append(names, t.Name)
 	}
+	advance := p.awaitedTopics(history)
+	// A newcomer can be refused, but nothing may keep a key from being replaced.
+	if room := identity.MaxTopicKeys - 1 - len(names); why.Newcomer == nil {
+		if control.AdvanceSpent(p.cluster, history, p.self) {
+			room = 0
+		}
+		room = min(room, len(advance))
+		advance, postponed = advance[:room], advance[room:]
+	}
+	return slices.Sorted(slices.Values(append(names, advance...))), postponed
+}
+
+// awaitedTopics names those that holders are limited to, and that may yet be made. Any that have keys come first.
+func (p *planner) awaitedTopics(history []*wire.AppliedChange) []string {
+	var keyed, keyless []string
+	seen := map[string]bool{}
+	for _, t := range identity.LastTermsIn(history, p.cluster.Config) {
+		seen[t.Name] = true
+	}
 	for _, holder := range p.live {
 		for _, unit := range holder.Limits.Units() {
-			if name, ok := strings.CutPrefix(unit, string(identity.KindTopic)); ok && !strings.HasSuffix(name, "*") {
-				names = append(names, name)
+			name, ok := strings.CutPrefix(unit, string(identity.KindTopic))
+			if !ok || strings.HasSuffix(name, "*") || seen[name] {
+				continue
+			}
+			if seen[name] = true; p.inForce(name).Generation > 0 {
+				keyed = append(keyed, name)
+			} else {
+				keyless = append(keyless, name)
 			}
 		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	return append(keyed, keyless...)
 }
 
 // nextGeneration passes over any that a revoked holder has, since a recovery may have given up its publication.

@@ -219,7 +219,7 @@ func (h *History) takeGivenUpVotes(f *datadir.View) {
 		if err != nil {
 			unread = err
 		} else if c := ordering.Cluster(); h.pasts[c.Era().ID] == nil || h.pasts[c.Era().ID].Cluster.Version() < c.Version() {
-			h.pasts[c.Era().ID] = &History{Cluster: c, ordering: ordering}
+			h.pasts[c.Era().ID] = &History{Cluster: ordering.Versions().LastTerms().RecalledIn(c), ordering: ordering}
 		}
 	}
 	if unread != nil {

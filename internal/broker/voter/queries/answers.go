@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,18 +31,33 @@ func refuse(code wire.Refusal_Code, reason string) *wire.QueryAnswer {
 
 // deny returns nil if the peer may ask about the topic.
 func (s *Server) deny(peer identity.Peer, topic wire.TopicID, roles identity.Roles) *wire.QueryAnswer {
+	return denyIn(s.cfg.Trust.Cluster(), peer, topic, roles)
+}
+
+func denyIn(c *identity.Cluster, peer identity.Peer, topic wire.TopicID, roles identity.Roles) *wire.QueryAnswer {
 	switch {
 	case !peer.Roles.Has(roles):
 		return refuse(wire.Refusal_DENIED, "that takes one of these roles: "+roles.String())
-	case topic != 0 && s.cfg.Trust.Cluster().Topic(topic) == nil:
-		return &wire.QueryAnswer{Refusal: identity.TopicAbsence(s.cfg.Trust.Cluster().Config, topic)}
-	case !s.cfg.Trust.Cluster().MayRead(peer.Member, topic):
+	case topic != 0 && c.Topic(topic) == nil:
+		return &wire.QueryAnswer{Refusal: identity.TopicAbsence(c.Config, topic)}
+	case !c.MayRead(peer.Member, topic):
 		return refuse(wire.Refusal_DENIED, "the member may not read the topic")
 	}
-	if denial := s.cfg.Trust.Cluster().TopicDenial(peer, topic); denial != nil {
+	if denial := c.TopicDenial(peer, topic); denial != nil {
 		return &wire.QueryAnswer{Refusal: denial}
 	}
 	return nil
+}
+
+// recalling returns the cluster with its forgotten topics.
+func (s *Server) recalling() (*identity.Cluster, error) {
+	c, last := s.cfg.Trust.Cluster(), s.last.Load()
+	if len(c.Config.Topics) == int(identity.LastTopic(c.Config)) {
+		return c, nil
+	} else if last == nil {
+		return nil, datadir.ErrMissing
+	}
+	return last.topics().RecalledIn(c), nil
 }
 
 const historyRoles = identity.Reader | identity.Worker | identity.Admin
@@ -158,12 +174,20 @@ func (s *Server) records(h History, peer identity.Peer, height uint64, q *wire.R
 	if err != nil {
 		return nil, err
 	}
+	cluster, err := s.recalling()
+	if err != nil {
+		return nil, err
+	}
+	closed := func(id uint32) bool { return denyIn(cluster, peer, wire.TopicID(id), historyRoles) != nil }
 	// A record of the first rules names no topic, so a deleted group's may be of any.
-	cluster := s.cfg.Trust.Cluster()
-	mayGetUnnamed := cluster.Group(q.Group).GetTopic() == q.Topic || !slices.ContainsFunc(cluster.Config.Topics, func(t *wire.Topic) bool {
-		return s.deny(peer, wire.TopicID(t.Id), historyRoles) != nil
+	mayGetUnnamed := sync.OnceValue(func() bool {
+		for id := identity.LastTopic(cluster.Config); id > 0 && cluster.Group(q.Group).GetTopic() != q.Topic; id-- {
+			if closed(id) {
+				return false
+			}
+		}
+		return true
 	})
-	closed := func(id uint32) bool { return s.deny(peer, wire.TopicID(id), historyRoles) != nil }
 	p, since := page{query: q, answer: &wire.QueryAnswer{}}, h.Since(q.Since)
 	for reads := 0; above < height; reads++ {
 		if reads == pageReads {
@@ -179,7 +203,7 @@ func (s *Server) records(h History, peer identity.Peer, height uint64, q *wire.R
 			case old && r.Height <= height && passes(q, r):
 				return p.answer, nil
 			case r.Height > height || !since(r.Height, r.Time) || !matches(q, r):
-			case r.Topic == 0 && !mayGetUnnamed:
+			case r.Topic == 0 && !mayGetUnnamed():
 				return refuse(wire.Refusal_DENIED, "a deleted group's records from the first rules are only for those who may read every topic"), nil
 			case slices.ContainsFunc(r.Topics, closed): // a commit tells of all its group's topics
 				return refuse(wire.Refusal_DENIED, "the history of a group of several topics is only for those who may read them all"), nil
@@ -254,11 +278,18 @@ type lastBlock struct {
 	archives   [][]*wire.ArchiveStanding
 	time       int64
 	steps      control.Steps
+	topics     func() identity.LastTerms // found once for each configuration
 }
 
 // Outlined takes the lanes as of each block. It is safe from any loop.
 func (s *Server) Outlined(o *state.Outcome) {
-	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Steady, o.Recoveries, o.Archives, o.Time, o.Steps})
+	next := &lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Steady, o.Recoveries, o.Archives, o.Time, o.Steps, nil}
+	if last := s.last.Load(); last != nil && last.cluster == o.Cluster {
+		next.topics = last.topics
+	} else {
+		next.topics = sync.OnceValue(o.Versions.LastTerms)
+	}
+	s.last.Store(next)
 	s.notePing(o.Answers)
 }
 
@@ -285,11 +316,14 @@ func (s *Server) outline(peer identity.Peer, name string) (*wire.QueryAnswer, er
 // out the latest version and the time, so that brokers at different heights agree.
 func (s *Server) readership(peer identity.Peer, q *wire.ReadershipQuery) (*wire.QueryAnswer, error) {
 	id := lane.ID{Topic: wire.TopicID(q.Event.GetTopic()), Number: q.Event.GetLane()}
-	if denial := s.denyUnlessArchiver(peer, id.Topic); denial != nil {
+	cluster, err := s.recalling()
+	if err != nil {
+		return nil, err
+	} else if denial := denyUnlessArchiver(cluster, peer, id.Topic); denial != nil {
 		return denial, nil
 	}
 	last := s.last.Load()
-	if last == nil || id.Number >= last.cluster.Topic(id.Topic).GetLanes() || last.lanes.End(id) <= q.Event.GetOffset() {
+	if last == nil || !last.hasExecuted(id, q.Event.GetOffset()) {
 		return nil, datadir.ErrMissing
 	}
 	answer := &wire.QueryAnswer{Recovery: last.recoveries.Term()}
@@ -297,4 +331,13 @@ func (s *Server) readership(peer identity.Peer, q *wire.ReadershipQuery) (*wire.
 		answer.Readership = &wire.Readership{Keys: readers.Keys, Generations: readers.Generations, Beacon: readers.Beacon, LatestVersion: q.Version}
 	}
 	return answer, nil
+}
+
+// hasExecuted holds for any event of a topic that has been forgotten, which archives and proofs may still have.
+func (b *lastBlock) hasExecuted(id lane.ID, offset uint64) bool {
+	topic := b.cluster.Topic(id.Topic)
+	if topic == nil {
+		return uint32(id.Topic) < identity.LastTopic(b.cluster.Config)
+	}
+	return id.Number < topic.Lanes && offset < b.lanes.End(id)
 }

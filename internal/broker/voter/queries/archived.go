@@ -131,7 +131,7 @@ func (s *Server) seal(peer identity.Peer, topic wire.TopicID, query *wire.Query)
 	if last == nil {
 		return nil, datadir.ErrMissing
 	}
-	if denial := s.denyUnlessArchiver(peer, topic); denial != nil {
+	if denial := denyUnlessArchiver(s.cfg.Trust.Cluster(), peer, topic); denial != nil {
 		return denial, nil
 	}
 	index, listed := identity.TopicIndex(last.cluster.Config, topic)
@@ -178,9 +178,9 @@ func (s *Server) listing(peer identity.Peer, query *wire.Query) (*wire.QueryAnsw
 }
 
 // denyUnlessArchiver is deny for what an archive keeps beside the events.
-func (s *Server) denyUnlessArchiver(peer identity.Peer, topic wire.TopicID) *wire.QueryAnswer {
-	if s.cfg.Trust.Cluster().Archives(peer, topic) {
+func denyUnlessArchiver(c *identity.Cluster, peer identity.Peer, topic wire.TopicID) *wire.QueryAnswer {
+	if c.Archives(peer, topic) {
 		return nil
 	}
-	return s.deny(peer, topic, historyRoles|identity.Archiver)
+	return denyIn(c, peer, topic, historyRoles|identity.Archiver)
 }
