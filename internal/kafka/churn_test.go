@@ -497,6 +497,7 @@ func TestFranzWithOneClientIDKeepsEveryPromise(t *testing.T) {
 
 func TestFranzKIP848KeepsEveryPromise(t *testing.T) {
 	skipIfShort(t)
+	skipUnlessFranzKeepsMadeUpTime(t)
 	madeup.Test(t, func(t *testing.T) {
 		var used heartbeats
 		if churnNow(t, franzFamily(kgo.ServerSideBalancer(), kgo.WithHooks(&used))); used.Load() == 0 {

@@ -54,6 +54,8 @@ type rig struct {
 	member  int // whose gateway it is
 	// roles, if set, are all that the gateway's certificate has.
 	roles identity.Roles
+	// limits, if set with roles, are that certificate's.
+	limits identity.Limits
 	// distance is added to each round trip to a broker.
 	distance time.Duration
 	gateway  *kafka.Gateway
@@ -82,7 +84,7 @@ func (r *rig) connect() func() (*tallylog.Client, error) {
 	profile := r.cluster.Profile(r.member)
 	if r.roles != 0 {
 		folder, name := must(member.Open(filepath.Dir(profile)))(r), strings.ToLower(rand.Text())
-		must(folder.Issue(identity.Peer{Name: name, Roles: r.roles}, time.Hour, config.ProfileFile{IdentityFile: folder.Identity(name)}))(r)
+		must(folder.Issue(identity.Peer{Name: name, Roles: r.roles, Limits: r.limits}, time.Hour, config.ProfileFile{IdentityFile: folder.Identity(name)}))(r)
 		profile = folder.Path(name + ".toml")
 	}
 	return func() (*tallylog.Client, error) { return r.connectAs(profile) }
@@ -253,6 +255,16 @@ func (l *logged) count(text string) int {
 	return strings.Count(l.text.String(), text)
 }
 
+// franzKeepsMadeUpTime is set by that library's build tag synctests. Without it, a group's
+// client can wait for a mutex whose holder awaits an answer, which stops made-up time for good.
+var franzKeepsMadeUpTime bool
+
+func skipUnlessFranzKeepsMadeUpTime(t testing.TB) {
+	if !franzKeepsMadeUpTime {
+		t.Skip("franz-go's groups need -tags synctests in made-up time")
+	}
+}
+
 func (r *rig) franz(options ...kgo.Opt) *kgo.Client {
 	common := []kgo.Opt{kgo.SeedBrokers(r.address), kgo.DefaultProduceTopic(topic), kgo.MetadataMinAge(100 * time.Millisecond)}
 	if r.tls == (kafka.TLSFiles{}) {
@@ -260,6 +272,9 @@ func (r *rig) franz(options ...kgo.Opt) *kgo.Client {
 	}
 	client := must(kgo.NewClient(append(common, options...)...))(r)
 	r.Cleanup(client.Close)
+	if client.OptValue(kgo.ConsumerGroup) != "" && r.Sockets != (transport.SystemSockets{}) {
+		skipUnlessFranzKeepsMadeUpTime(r)
+	}
 	return client
 }
 

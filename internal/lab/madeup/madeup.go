@@ -27,17 +27,22 @@ import (
 var networks sync.Map
 
 // Test runs f beside other tests, in made-up time and with a network of its own. As under
-// synctest.Test, f must not call t.Run or t.Parallel, and all that it starts must end.
+// synctest.Test, f must not call t.Run or t.Parallel, and all that it starts must end. If it hangs, the process ends.
 func Test(t *testing.T, f func(t *testing.T)) {
 	t.Helper()
 	if t.Parallel(); ranApart(t) {
 		return
 	}
+	w := newWatch(t.Name())
+	defer close(w.done)
 	synctest.Test(t, func(t *testing.T) {
+		over := make(chan struct{})
+		go w.tick(over)
 		networks.Store(t.Context(), new(memnet.Network))
 		t.Cleanup(func() {
 			time.Sleep(time.Minute) // Time stops after this, and a goroutine that still sleeps counts as leaked.
 			networks.Delete(t.Context())
+			close(over)
 		})
 		f(t)
 	})

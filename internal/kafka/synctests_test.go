@@ -1,0 +1,5 @@
+//go:build synctests
+
+package kafka_test
+
+func init() { franzKeepsMadeUpTime = true }
