@@ -24,20 +24,22 @@ import (
 // mayDescribe is the operations that everyone is authorized for. They are always given, since kafka-python fails if they are not.
 const mayDescribe int32 = 1<<kmsg.ACLOperationDescribe | 1<<kmsg.ACLOperationDescribeConfigs
 
+const mayRead, mayWrite int32 = 1 << kmsg.ACLOperationRead, 1 << kmsg.ACLOperationWrite
+
 // operations returns what the profile may do with a topic or a group.
-func (c call) operations(kind identity.Kind, name string) int32 {
-	own, allowed := blocking.Of(c.catalog.client), mayDescribe
+func (c *catalog) operations(kind identity.Kind, name string) int32 {
+	own, allowed := blocking.Of(c.client), mayDescribe
 	cluster, peer, member := own.Cluster(), own.Core.Credential.Peer, own.Core.Credential.Member
-	add := func(operation kmsg.ACLOperation, roles identity.Roles, memberMay bool) {
+	add := func(operation int32, roles identity.Roles, memberMay bool) {
 		if memberMay && peer.Roles.Has(roles) && peer.Denial(kind, name) == nil {
-			allowed |= 1 << operation
+			allowed |= operation
 		}
 	}
 	if id := wire.TopicID(cluster.TopicNamed(name).GetId()); kind == identity.KindTopic {
-		add(kmsg.ACLOperationRead, identity.Reader|identity.Worker, cluster.MayRead(member, id))
-		add(kmsg.ACLOperationWrite, identity.Producer, cluster.MayWrite(member, id))
-	} else if c.catalog.mayWork(name) {
-		allowed |= 1 << kmsg.ACLOperationRead
+		add(mayRead, identity.Reader|identity.Worker, cluster.MayRead(member, id))
+		add(mayWrite, identity.Producer, cluster.MayWrite(member, id))
+	} else if c.mayWork(name) {
+		allowed |= mayRead
 	}
 	return allowed
 }
@@ -169,7 +171,7 @@ func (c call) describeGroups(ctx context.Context, q *kmsg.DescribeGroupsRequest,
 		topics, group, err := c.describeGroup(ctx, info, name)
 		a.Group, a.ErrorCode, a.State, a.AuthorizedOperations = name, c.code(ofGroups, err), "Dead", mayDescribe
 		if g, err := info.group(name); err == nil {
-			a.AuthorizedOperations = c.operations(identity.KindGroup, g.Name)
+			a.AuthorizedOperations = c.catalog.operations(identity.KindGroup, g.Name)
 		}
 		if err == nil {
 			a.ProtocolType, a.Protocol, a.State, a.Members = consumerProtocol, leaderID, stateOf(group), membersOf(topics, group)

@@ -16,6 +16,7 @@ type cached[T any] struct {
 	asOf   time.Time // when it was asked for; zero if there is no value yet
 	got    time.Time // when it came
 	err    error     // of the last try
+	tried  time.Time // when that ended
 	wanted time.Time // the latest time that anyone has asked for
 	asking chan struct{}
 }
@@ -32,6 +33,16 @@ func (c *cached[T]) lastTook() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.got.Sub(c.asOf)
+}
+
+// failedWithin returns the last try's error, unless that is older than some time.
+func (c *cached[T]) failedWithin(age time.Duration) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.tried) >= age {
+		return nil
+	}
+	return c.err
 }
 
 // since returns a value that was asked for no earlier than a time.
@@ -80,7 +91,7 @@ func (c *cached[T]) refresh() {
 	value, err := c.ask(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.err = err
+	c.err, c.tried = err, time.Now()
 	if err == nil {
 		c.value, c.asOf, c.got = value, began, time.Now()
 	}

@@ -51,6 +51,7 @@ type view struct {
 	member   string // the gateway's
 	recovery string // the last one
 	topics   map[string]*topic
+	allowed  map[string]int32 // the profile's operations on each
 }
 
 // catalog keeps the latest view. It is safe for concurrent use.
@@ -75,7 +76,7 @@ func newCatalog(config Config, voted *sync.Map) *catalog {
 func (c *catalog) describe(ctx context.Context) (*view, error) {
 	v, _, err := blocking.InOneHistory(ctx, blocking.Of(c.client), func(ctx context.Context) (*view, error) {
 		info, err := c.client.DescribeCluster(ctx)
-		return &view{info, c.client.Member(), pool.RecoveryOf(c.client), map[string]*topic{}}, err
+		return &view{info, c.client.Member(), pool.RecoveryOf(c.client), map[string]*topic{}, map[string]int32{}}, err
 	})
 	if err != nil {
 		return nil, err
@@ -92,7 +93,7 @@ func (c *catalog) describe(ctx context.Context) (*view, error) {
 			t = c.newTopic(v, config)
 		}
 		t.counts.Store(&counts)
-		v.topics[config.Name] = t
+		v.topics[config.Name], v.allowed[config.Name] = t, c.operations(identity.KindTopic, config.Name)
 	}
 	for _, g := range v.Groups {
 		if identity.OwnerOf(g.Name) == "" {
@@ -164,6 +165,7 @@ func (c *catalog) allowsSkips(group string) bool {
 // mayWork reports whether the profile may have consumers in a group.
 func (c *catalog) mayWork(group string) bool {
 	own := blocking.Of(c.client)
-	peer := own.Core.Credential.Peer
-	return own.Cluster().MayWork(own.Core.Credential.Member, group) && peer.Roles.Has(identity.Worker) && peer.Denial(identity.KindGroup, group) == nil
+	cluster, peer := own.Cluster(), own.Core.Credential.Peer
+	return cluster.MayWork(own.Core.Credential.Member, group) && peer.Roles.Has(identity.Worker) &&
+		peer.Denial(identity.KindGroup, group) == nil && cluster.TopicDenial(peer, lane.TopicsOf(cluster.Group(group))...) == nil
 }

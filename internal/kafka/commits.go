@@ -42,7 +42,7 @@ func (c call) offsetCommit(_ context.Context, q *kmsg.OffsetCommitRequest, r *km
 			"client", c.clientID, "from", c.origin, "group", q.Group)
 	}
 	// The client's heartbeats queue behind this request, and it gives up its lanes if none is answered for its session.
-	deadline, answered := time.Now().Add(min(member.Session/2, c.Timeout)), member.AwaitCommit()
+	deadline, answered := time.Now().Add(min(member.Session/2, c.Timeout)), member.AwaitCommit(len(commits))
 	c.promised = promise{lanes, func() {
 		defer attended()
 		defer answered()

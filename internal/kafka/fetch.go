@@ -22,8 +22,9 @@ const (
 	endsPatience = 2 * time.Second
 	// failurePause is how long an answer with nothing but errors is held back.
 	failurePause = 500 * time.Millisecond
-	// gapPause is the longest that a fetch is held at a gap. kafka-go cannot join again until its fetches are answered.
-	gapPause = 500 * time.Millisecond
+	// hurriedWait is the longest that a fetch is held at a gap, or once its consumer has been told to
+	// join again. kafka-go stops all its lanes then, and joins only when each one's fetch is answered.
+	hurriedWait = 500 * time.Millisecond
 	// firstFetchOfBatches is the first version whose clients read record batches.
 	firstFetchOfBatches = 4
 )
@@ -64,7 +65,7 @@ func (c call) fetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResp
 
 // fill answers as soon as the lanes have as many bytes as the client waits for. It returns the count of records.
 func (c fetching) fill(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResponse) (served int) {
-	wait, limit := waitOf(q), min(int(q.MaxBytes), maxFetchBytes)
+	came, wait, limit := time.Now(), waitOf(q), min(int(q.MaxBytes), maxFetchBytes)
 	if c.walk.underWay() {
 		wait = 0
 	}
@@ -75,9 +76,9 @@ func (c fetching) fill(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchR
 		return 0
 	}
 	defer c.fetches.begin(lanes)()
-	var gapOver <-chan time.Time
+	var hurriedOver <-chan time.Time
 	for over := false; ; {
-		stocks, failure, gap := c.gather(lanes)
+		stocks, failure, hurried := c.gather(lanes)
 		if failed = failed || failure; len(stocks) > 0 && (over || failed || suffice(stocks, min(int(q.MinBytes), limit))) {
 			served = c.serve(stocks, limit)
 		}
@@ -91,13 +92,13 @@ func (c fetching) fill(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchR
 			case <-waiting.Done():
 			}
 			return 0
-		case gap && gapOver == nil:
-			gapOver = time.After(gapPause)
+		case hurried && hurriedOver == nil:
+			hurriedOver = time.After(hurriedWait - time.Since(came))
 		}
 		select {
 		case <-c.fetches.woken:
 			continue
-		case <-gapOver:
+		case <-hurriedOver:
 		case <-waiting.Done():
 		}
 		// What was held back must be looked at again, since a lane may have been lost meanwhile.

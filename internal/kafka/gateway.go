@@ -97,8 +97,9 @@ type Gateway struct {
 	appender  *appender.Appender
 	consumers *consumer.Registry
 	senders   senders
-	starts    *lru.Cache[callerLane, uint64]  // the offsets that callers have last looked up, other than ends
-	untold    *lru.Cache[consumer.Key, error] // why their joins were refused
+	refused   refusedConsumers
+	starts    *lru.Cache[callerLane, uint64]   // the offsets that callers have last looked up, other than ends
+	untold    *lru.Cache[consumer.Key, reason] // why their joins were refused
 }
 
 // shared is what the Gateways of one listener have in common.
@@ -121,7 +122,7 @@ type shared struct {
 func (s *shared) add(user string, config Config) *Gateway {
 	g := &Gateway{Config: config, shared: s, catalog: newCatalog(config, &s.voted), consumers: consumer.NewRegistry(config.Clients, &s.readAhead)}
 	g.starts, _ = lru.New[callerLane, uint64](maxStarts) // it fails only for no size
-	g.untold, _ = lru.New[consumer.Key, error](maxUntold)
+	g.untold, _ = lru.New[consumer.Key, reason](maxUntold)
 	g.senders.last = map[int64]sender{}
 	g.appender = appender.New(config.Clients, g.catalog.accepted)
 	roles := blocking.Of(config.Clients.Any()).Core.Credential.Peer.Roles

@@ -24,13 +24,13 @@ type stock struct {
 	lastServed uint64
 }
 
-// gather returns what is at hand, and puts any errors in the answers.
-func (c fetching) gather(lanes []wanted) (stocks []stock, failure, gap bool) {
+// gather returns what is at hand, and puts any errors in the answers. The fetch is hurried if its client may have to join again.
+func (c fetching) gather(lanes []wanted) (stocks []stock, failure, hurried bool) {
 	group, allowSkips := "", false
 	for i := range lanes {
 		w := &lanes[i]
 		s := stock{wanted: w, claim: c.claim(*w)}
-		if s.claim.Standing == groups.Lapsed {
+		if hurried = hurried || s.claim.Rejoining; s.claim.Standing == groups.Lapsed || s.claim.Standing == groups.Outside && c.mayBeRefused(*w) {
 			continue
 		}
 		if s.claim.Group != "" && s.claim.Group != group {
@@ -42,7 +42,7 @@ func (c fetching) gather(lanes []wanted) (stocks []stock, failure, gap bool) {
 		case admitted:
 			s.events, s.full, err = c.eventsFor(*w, s.claim)
 		case err == nil:
-			gap = true
+			hurried = true
 			continue
 		default:
 			err = fmt.Errorf("offset %d of lane %d: %w. Give a reader a client.id of its own, or let a consumer seek by 'tallylog group update %s --allow-skips': %w",
@@ -66,7 +66,7 @@ func (c fetching) gather(lanes []wanted) (stocks []stock, failure, gap bool) {
 			s.claim.Send(c.number, allowSkips, 0)
 		}
 	}
-	return stocks, failure, gap
+	return stocks, failure, hurried
 }
 
 // suffice reports whether some stocks have as many bytes as a fetch waits for, or as much as waiting could give it.
@@ -91,6 +91,10 @@ func (c fetching) serve(stocks []stock, limit int) (served int) {
 	f := c.fetches
 	slices.SortStableFunc(stocks, func(a, b stock) int { return cmp.Compare(a.lastServed, b.lastServed) })
 	shares := deal(stocks)
+	if len(stocks)/consumer.TurnsInPatience > stocks[0].claim.Lanes {
+		c.explainWait("a consumer awaits a commit for each lane, and has too many to get round in time: in KafkaJS, turn autoCommit off and commit all partitions each second",
+			"group", stocks[0].claim.Group, "lanes", len(stocks))
+	}
 	if f.answers++; f.batches == nil {
 		f.batches = borrowBuffer()
 	}
@@ -115,8 +119,15 @@ func (c fetching) serve(stocks []stock, limit int) (served int) {
 }
 
 // deal returns how many events each stock may give. What one cannot use of an even share goes to the others.
+// Those past the count of lanes that their consumer may have give none.
 func deal(stocks []stock) []int {
-	shares, dealt, hungry := make([]int, len(stocks)), map[*topic]int{}, len(stocks)
+	shares, dealt := make([]int, len(stocks)), map[*topic]int{}
+	for i := 0; i < len(stocks); i++ {
+		if i >= stocks[i].claim.Lanes {
+			stocks = stocks[:i]
+		}
+	}
+	hungry := len(stocks)
 	for round := 0; hungry > 0 && round < 2; round++ {
 		among := hungry
 		hungry = 0

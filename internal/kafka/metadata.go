@@ -36,7 +36,9 @@ func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.Met
 	r.ClusterID = &info.Name
 	if all {
 		for _, t := range info.Topics {
-			r.Topics = append(r.Topics, c.metadataOf(info.topics[t.Name]))
+			if info.allowed[t.Name] != mayDescribe { // a pattern would otherwise match other members' topics
+				r.Topics = append(r.Topics, c.metadataOf(info.topics[t.Name]))
+			}
 		}
 	}
 	listed := map[*topic]bool{}
@@ -77,7 +79,7 @@ func unknownTopic(asked kmsg.MetadataRequestTopic) kmsg.MetadataResponseTopic {
 
 func (c call) metadataOf(t *topic) kmsg.MetadataResponseTopic {
 	m := kmsg.NewMetadataResponseTopic()
-	m.Topic, m.TopicID, m.AuthorizedOperations = &t.name, t.id, c.operations(identity.KindTopic, t.name)
+	m.Topic, m.TopicID, m.AuthorizedOperations = &t.name, t.id, c.catalog.operations(identity.KindTopic, t.name)
 	replicas := []int32{nodeID}
 	for lane := range t.shown(c.Partitions[t.name]) {
 		// With no leader epoch, clients never look for a truncated log.

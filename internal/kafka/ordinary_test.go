@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -285,5 +286,46 @@ func TestANumberedBatchIsStoredThoughItsClientHangsUpFirst(t *testing.T) {
 			t.Fatalf("%d records are stored", stored)
 		}
 		wantOffset(t, r.dialWith("librdkafka", "2.0.2").produce(id, 0, 0, "a"), 0)
+	})
+}
+
+func TestAConsumerThatAwaitsEachLanesCommitKeepsUpWithManyLanes(t *testing.T) {
+	commitLaneByLane(t, 64)
+}
+
+func TestAConsumerThatAwaitsEachLanesCommitGetsRoundAWideTopicInTheStallAge(t *testing.T) {
+	known.Bug(t)
+	commitLaneByLane(t, 512)
+}
+
+// commitLaneByLane works as KafkaJS does, on 512 records a second. A commit takes about 40 ms.
+func commitLaneByLane(t *testing.T, lanes int) {
+	madeup.Test(t, func(t *testing.T) {
+		const seconds = 10
+		each := 512 / lanes
+		r := newRig(t, tallytest.Config{Lanes: lanes}, func(r *rig) { r.distance = 20 * time.Millisecond })
+		c, fetcher, request := r.join("c", group), r.dial("c"), fetchRequest(make([]int64, lanes)...)
+		var feeding sync.WaitGroup
+		defer feeding.Wait()
+		feeding.Go(func() {
+			for range seconds {
+				r.spread(lanes, each, 0)
+				time.Sleep(time.Second)
+			}
+		})
+		began, handled, longest := time.Now(), 0, time.Duration(0)
+		for handled < lanes*seconds*each && time.Since(began) < 2*seconds*time.Second {
+			got, came := fetcher.fetchOn(request), time.Now()
+			handled += len(got)
+			for _, lane := range slices.Compact(got) {
+				commit := c.commitRequest(request.Topics[0].Partitions[lane].FetchOffset)
+				commit.Topics[0].Partitions[0].Partition = lane
+				wantCode(t, ask[*kmsg.OffsetCommitResponse](c.wire, commit).Topics[0].Partitions[0].ErrorCode, nil)
+			}
+			longest = max(longest, time.Since(came))
+		}
+		if late := time.Since(began) - seconds*time.Second; late > 5*time.Second || longest > 2*time.Second {
+			t.Errorf("it was done %v after the last record, and one answer took it %v", late, longest)
+		}
 	})
 }

@@ -33,7 +33,8 @@ type fetches struct {
 	session    session.Session
 	answers    uint64 // that had records
 	lastServed map[topicLane]uint64
-	batches    *[]byte // of an answer that has yet to be sent
+	batches    *[]byte   // of an answer that has yet to be sent
+	explained  time.Time // when the log last said why it is held back
 }
 
 // reader serves the lanes that no consumer's worker does. Its opening outlasts any one fetch.

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/kafka"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
@@ -244,7 +245,7 @@ func TestConsumerWhoseSubscriptionStopsFittingIsToldAndLeaves(t *testing.T) {
 	for name, change := range map[string]func(*rig) []string{
 		"it names another topic": func(*rig) []string { return []string{"other"} },
 		"its pattern matches a new one": func(r *rig) []string {
-			r.propose(tallylog.CreateTopic(tallylog.TopicConfig{Name: "cancelled", Lanes: 1}))
+			r.propose(tallylog.CreateTopic(tallylog.TopicConfig{Name: "cancelled", Lanes: 1, Readers: []string{"*"}}))
 			return nil
 		},
 	} {
@@ -281,9 +282,13 @@ func TestLibrdkafkaIsSentForTheReasonOfARefusal(t *testing.T) {
 		}
 		wantCode(t, find().ErrorCode, nil)
 		// It may ask another gateway.
-		wantCode(t, join(), kerr.NotCoordinator)
+		for range 5 { // or its question may be waiting behind a fetch
+			wantCode(t, join(), kerr.NotCoordinator)
+			wantCode(t, w.subscribe("none", 0, []string{topic}, nil).ErrorCode, kerr.NotCoordinator)
+			time.Sleep(time.Second)
+		}
+		time.Sleep(100 * time.Millisecond)
 		wantCode(t, join(), kerr.InconsistentGroupProtocol)
-		wantCode(t, w.subscribe("none", 0, []string{topic}, nil).ErrorCode, kerr.NotCoordinator)
 		wantCode(t, w.subscribe("none", 0, []string{topic}, nil).ErrorCode, kerr.InvalidRequest)
 	})
 }
@@ -321,6 +326,30 @@ func TestFranzKeepsEveryPromiseInTwoTopics(t *testing.T) {
 }
 
 func TestFranzKIP848KeepsEveryPromiseInTwoTopics(t *testing.T) {
+	skipUnlessFranzKeepsMadeUpTime(t)
 	skipIfShort(t)
 	madeup.Test(t, func(t *testing.T) { churnNow(t, franzFamily(kgo.ServerSideBalancer()).ofTwoTopics(bothTopics)) })
+}
+
+func TestAGroupWithATopicThatTheGatewayLacksHoldsUpNoReader(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := patientPair(t, 1, func(r *rig) {
+			r.roles, r.limits = identity.Reader|identity.Worker, "group:* topic:"+topic
+		})
+		r.fill(0, make([]tallylog.Event, 2)...)
+		r.dial("reader").wantFetched(topic, 0, 1, 1)
+	})
+}
+
+func TestNoPatternMatchesATopicOfOtherMembers(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := patientPair(t, 1)
+		others := []string{r.client.Member()}
+		r.propose(tallylog.CreateTopic(tallylog.TopicConfig{Name: "cancelled", Lanes: 1, Writers: others, Readers: others}))
+		w := r.dial("c")
+		if listed := ask[*kmsg.MetadataResponse](w, &kmsg.MetadataRequest{Version: 9}).Topics; len(listed) != 2 {
+			t.Errorf("%d topics are listed", len(listed))
+		}
+		wantCode(t, w.subscribe(group, 0, nil, new(bothTopics)).ErrorCode, nil)
+	})
 }

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -89,7 +90,7 @@ func (c *catalog) fences(ctx context.Context, topic string) ([]*fence, error) {
 			info, err := c.client.DescribeGroup(ctx, g.Name)
 			if err == nil {
 				f.lanes = info.In(topic).Lanes
-			} else if !errors.Is(err, tallylog.ErrNotFound) {
+			} else if !errors.Is(err, tallylog.ErrNotFound) && !errors.Is(err, tallylog.ErrDenied) {
 				return err
 			}
 			return nil
@@ -146,11 +147,23 @@ func (c fetching) traceOf(t *topic) *cached[bool] {
 	return c.fetches.traces[t]
 }
 
+// explainWait logs, once a minute for a connection, why records wait for it. An answer has no room for that.
+func (c fetching) explainWait(why string, details ...any) {
+	if time.Since(c.fetches.explained) >= time.Minute {
+		c.fetches.explained = time.Now()
+		c.warn(why, append([]any{"client", c.clientID, "from", c.origin}, details...)...)
+	}
+}
+
 // leftToStray returns how many events a fetch that is no known consumer's may have now, and whether it may be a stray's.
 func (c fetching) leftToStray(w wanted) (left uint64, maybe bool) {
 	o, known := c.fetches.outside[topicLane{w.topic, w.lane}]
 	if left = math.MaxUint64; c.isReader(o) {
 		return left, false
+	}
+	if err := cmp.Or(w.topic.fences.failedWithin(failurePause), c.traceOf(w.topic).failedWithin(failurePause)); err != nil {
+		c.explainWait("a reader waits, since the gateway cannot learn whether a group must stop it", "topic", w.topic.name, "error", err)
+		return 0, true
 	}
 	fences, asking := w.topic.fences.latest(o.since)
 	traced, tracing := c.traceOf(w.topic).latest(o.since)

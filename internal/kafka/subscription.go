@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -44,10 +45,11 @@ func subscribing(s consumer.Subscription, names []string, pattern *string) (cons
 }
 
 // topicsOf returns, in order, those that a subscription names or matches. As in Kafka, a pattern must match a whole name.
+// It passes over those that the profile may not read, which no group of its own could have.
 func (v *view) topicsOf(s consumer.Subscription) []string {
 	topics := slices.Clone(s.Names)
 	for i := 0; s.Pattern != nil && v != nil && i < len(v.Topics); i++ {
-		if name := v.Topics[i].Name; s.Pattern.FindString(name) == name {
+		if name := v.Topics[i].Name; s.Pattern.FindString(name) == name && v.allowed[name]&mayRead != 0 {
 			topics = append(topics, name)
 		}
 	}
@@ -103,16 +105,34 @@ func byPlace(topics int, strands []int32) [][]int32 {
 // maxUntold bounds the refusals that await their clients' next look for a coordinator.
 const maxUntold = 256
 
+// reasonWait is how long a client has to ask for a reason. Its question may wait behind a fetch, while it joins again and again.
+const reasonWait = 5 * time.Second
+
+// reason is why a consumer's joins have been refused since a time.
+type reason struct {
+	error
+	since time.Time
+}
+
 // programsFaults are the refusals that only a change to the consumer's program or settings can end.
 var programsFaults = []*kerr.Error{errSubscription, kerr.InvalidGroupID, kerr.InvalidRegularExpression}
 
 // withReason changes the refusal of a join, so that librdkafka looks for its coordinator again. It shows the reason
-// of no other answer. If it comes back without having heard, it gets the bare refusal.
+// of no other answer. One that does not ask in time may be asking another gateway, and gets the bare refusal.
 func (c call) withReason(group string, err error) error {
-	if !c.Has(quirks.HidesJoinErrors) || !slices.Contains(programsFaults, ofGroups.of(err)) || c.untoldReason(group) != nil {
+	if !c.Has(quirks.HidesJoinErrors) || !slices.Contains(programsFaults, ofGroups.of(err)) {
 		return err
 	}
-	c.untold.Add(c.key(group, ""), err)
+	key := c.key(group, "")
+	untold, _ := c.untold.Peek(key)
+	switch waited := time.Since(untold.since); {
+	case waited >= 2*reasonWait: // that was an earlier program's, if there was any
+		untold.since = time.Now()
+	case waited >= reasonWait:
+		c.untold.Remove(key)
+		return err
+	}
+	c.untold.Add(key, reason{err, untold.since})
 	return coded{err, kerr.NotCoordinator}
 }
 
@@ -121,7 +141,7 @@ func (c call) untoldReason(group string) error {
 	if !c.Has(quirks.HidesJoinErrors) {
 		return nil
 	}
-	err, _ := c.untold.Peek(c.key(group, ""))
+	untold, _ := c.untold.Peek(c.key(group, ""))
 	c.untold.Remove(c.key(group, ""))
-	return err
+	return untold.error
 }

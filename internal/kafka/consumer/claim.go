@@ -35,12 +35,14 @@ type Claim struct {
 	Epochs uint64
 	// Uncommitted says that an owner has yet to commit the offset, and Behind that one has.
 	Uncommitted, Behind bool
+	// Rejoining says that a client which may take the lane for its own has been told to change its lanes.
+	Rejoining bool
 	// Group is that of the owners, if there are any.
 	Group string
 	// Left is how many events from the offset on all who may take the lane for their own may be given.
 	Left uint64
-	// Portion is how many of the topic's records its owners may have in a whole answer.
-	Portion int
+	// Portion is how many of the topic's records its owners may have in a whole answer, and Lanes of how many lanes.
+	Portion, Lanes int
 
 	lane   int32
 	offset uint64
@@ -49,7 +51,7 @@ type Claim struct {
 
 // Claim judges a fetch, and has wake told when its events or its standing may have changed.
 func (all Alike) Claim(lane int32, offset uint64, wake chan<- struct{}) Claim {
-	claim := Claim{Left: math.MaxUint64, Portion: math.MaxInt, lane: lane, offset: offset}
+	claim := Claim{Left: math.MaxUint64, Portion: math.MaxInt, Lanes: math.MaxInt, lane: lane, offset: offset}
 	for _, c := range all {
 		c.mu.Lock()
 		strand := c.strand(lane)
@@ -58,6 +60,7 @@ func (all Alike) Claim(lane int32, offset uint64, wake chan<- struct{}) Claim {
 			c.bell.notify(wake) // first, so that no change is missed
 		}
 		standing := c.state.Standing(strand, l != nil && l.Leased())
+		claim.Rejoining = claim.Rejoining || standing != groups.Outside && c.state.Behind()
 		if stop, ok := c.stops[strand]; ok && standing != groups.Outside {
 			claim.Left = min(claim.Left, stop-min(offset, stop))
 		}
@@ -92,6 +95,7 @@ func (claim *Claim) add(c ofTopic, l *tallylog.HeldLane) {
 	uncommitted := claim.offset >= l.Committed()
 	if uncommitted { // no commit would show how fast it goes over the others
 		claim.Portion = min(claim.Portion, (c.portion.most-1)/len(c.Topics)+1)
+		claim.Lanes = min(claim.Lanes, c.portion.lanes())
 	}
 	claim.Group, claim.Uncommitted, claim.Behind = c.GroupName, claim.Uncommitted || uncommitted, claim.Behind || !uncommitted
 	switch start := l.Start(); {

@@ -102,7 +102,10 @@ func (c *Consumer) follow() {
 func (c *Consumer) Do(event func(state *groups.Consumer, now time.Time)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	event(c.state, time.Now())
+	behind := c.state.Behind()
+	if event(c.state, time.Now()); c.state.Behind() && !behind {
+		c.bell.ring()
+	}
 	for _, number := range c.state.Releases() {
 		c.held[number].Release()
 	}
@@ -141,6 +144,13 @@ func (c *Consumer) hasHungUp() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.state.HasHungUp()
+}
+
+// Unsynced reports whether the client has been let in, and has yet to ask for its first assignment.
+func (c *Consumer) Unsynced() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state.Unsynced()
 }
 
 func (c *Consumer) expire() {

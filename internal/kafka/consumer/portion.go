@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 const (
@@ -11,8 +13,8 @@ const (
 	firstPortion = 16
 	// uncommittedPortion is the most that fetching alone can earn, since a client may only be filling a queue.
 	uncommittedPortion = 512
-	// turnsInPatience leaves time for the answer that a client has fetched ahead, a heartbeat and a commit.
-	turnsInPatience = 5
+	// TurnsInPatience leaves time for the answer that a client has fetched ahead, a heartbeat and a commit.
+	TurnsInPatience = 5
 )
 
 // portion is how many records one answer may give a consumer: about what it commits in a turn. Many clients commit
@@ -36,6 +38,19 @@ type portion struct {
 	last      [2]int
 	done      int
 	doneSince time.Time
+
+	// singly says that its last commit named one lane, and each is how long one takes, less what it overlaps.
+	singly bool
+	each   measure.Average[time.Duration]
+}
+
+// lanes is how many one answer may have records of. A client that commits each by itself, and waits, pays a block for a
+// lane however few records that had. So it gets the lanes that it can commit in a turn, and more of each. With two, any other can show itself.
+func (p *portion) lanes() int {
+	if !p.singly {
+		return math.MaxInt
+	}
+	return int(min(max(p.turn/max(p.each.Mean, 1), 2), math.MaxInt32))
 }
 
 // stopwatch runs while anything that started it has yet to stop it.
@@ -90,20 +105,24 @@ func (p *portion) commit(now time.Time, handled uint64) {
 	}
 }
 
-// AwaitCommit is called once all of a request's commits have begun. It returns the function that notes their answer.
-func (c *Consumer) AwaitCommit() (answered func()) {
+// AwaitCommit is called once a request's commits of so many lanes have begun. It returns the function that notes their answer.
+func (c *Consumer) AwaitCommit(lanes int) (answered func()) {
 	count := func(now time.Time, running int) {
 		c.portion.committing.add(now, running)
 		c.portion.waiting.add(now, running)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.portion.commit(time.Now(), c.state.Handled())
-	count(time.Now(), 1)
+	began := time.Now()
+	c.portion.commit(began, c.state.Handled())
+	count(began, 1)
+	together := time.Duration(c.portion.committing.running)
 	return func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		count(time.Now(), -1)
+		c.portion.singly = lanes == 1
+		c.portion.each.Add(time.Since(began)/together, 8)
 	}
 }
 

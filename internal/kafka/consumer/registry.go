@@ -49,8 +49,6 @@ type Spec struct {
 	// GroupName is the cluster's name for the client's Group.
 	GroupName string
 	Topics    []string
-	// Patience is how long the group waits for a commit before it takes a lane.
-	Patience time.Duration
 	// Admit says whether Group may stand for the group that has that name now.
 	Admit func(context.Context) error
 	// Lost is the answer to a commit of a lane that is not its own, which differs by protocol.
@@ -114,8 +112,9 @@ func (r *Registry) Join(spec Spec, subscription Subscription) (*Consumer, error)
 	r.fenceTwins(spec)
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Consumer{Spec: spec, registry: r, stopWorker: cancel, held: map[int32]*tallylog.HeldLane{}, stops: map[int32]uint64{}, subscription: subscription}
-	c.state = groups.New(time.Now(), spec.Timeouts, len(spec.Topics))
-	c.portion = portion{turn: spec.Patience / turnsInPatience, most: firstPortion}
+	c.Static = spec.Instance != nil
+	c.state = groups.New(time.Now(), c.Timeouts, len(spec.Topics))
+	c.portion = portion{turn: spec.Patience / TurnsInPatience, most: firstPortion}
 	c.mu.Lock()
 	c.expiry = time.AfterFunc(spec.Session, c.expire)
 	c.mu.Unlock()

@@ -165,6 +165,7 @@ func (c *Consumer) settled() bool {
 // owned lanes. It returns the new generation.
 func (c *Consumer) Rejoin(owned []int32) (generation int32) {
 	c.claim(owned)
+	c.unsynced = c.unsynced || c.generation == 1
 	c.generation, c.assigned = c.generation+1, nil
 	c.behindSince = time.Time{}
 	return c.generation
@@ -175,7 +176,7 @@ func (c *Consumer) Sync(now time.Time, generation int32) (lanes []int32, ok bool
 	if generation != c.generation {
 		return nil, false
 	}
-	if c.assigned == nil {
+	if c.unsynced = false; c.assigned == nil {
 		c.assign(now)
 	}
 	return c.assigned, true

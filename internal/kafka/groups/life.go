@@ -12,12 +12,17 @@ const (
 	rejoinGrace = 5 * time.Second
 )
 
-// Timeouts are those that a client asks for.
+// Timeouts are those that a client asks for, and its group's.
 type Timeouts struct {
 	// Session is how long it may be silent.
 	Session time.Duration
 	// Rebalance is how long it may take to follow a change of its lanes, if that is longer.
 	Rebalance time.Duration
+	// Patience is how long the group waits for a commit before it takes a lane. If it is set, a client that may have
+	// gone without a word ends that soon: one that has yet to ask for its first assignment, or one that is Static.
+	Patience time.Duration
+	// Static says that it never leaves, even when its program has unsubscribed or stopped polling.
+	Static bool
 }
 
 // life is when a consumer must end.
@@ -28,6 +33,7 @@ type life struct {
 	connection      uint64    // that its member id last came on
 	hungUp          time.Time // when that closed, if it has
 	behindSince     time.Time // since when it has been told to change its lanes, if it has
+	unsynced        bool      // its first join has been answered, and it has yet to ask for lanes
 }
 
 // Heard takes a sign of life.
@@ -45,6 +51,12 @@ func (l *life) HungUp(now time.Time, connection uint64) {
 
 // HasHungUp reports whether the client has yet to come back since its connection ended.
 func (l *life) HasHungUp() bool { return !l.hungUp.IsZero() }
+
+// Behind reports whether the client has been told to change its lanes, and has yet to.
+func (l *life) Behind() bool { return !l.behindSince.IsZero() }
+
+// Unsynced reports whether the client has been let in, and has yet to ask for its first assignment.
+func (l *life) Unsynced() bool { return l.unsynced }
 
 func (l *life) beatAt(now time.Time, behind bool) {
 	if !l.lastBeat.IsZero() {
@@ -67,10 +79,13 @@ func (l *life) Deadline() time.Time {
 		}
 	}
 	grace := redialGrace
-	if !l.behindSince.IsZero() {
+	if l.Behind() {
 		grace = rejoinGrace
 	}
 	limit(l.hungUp, l.beat+grace)
 	limit(l.behindSince, max(l.Session, l.Rebalance))
+	if l.Patience > 0 && (l.unsynced || l.Static) {
+		limit(l.heard, l.beat+l.Patience)
+	}
 	return deadline
 }

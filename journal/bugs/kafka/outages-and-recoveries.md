@@ -17,3 +17,7 @@ An independent reviewer of the journal (a model) found it. All three parts were 
 No such claim is made for reads in an outage. Events could be served with an end of -1, but a program that reads until its offset reaches the end would then stop early, in silence, which is worse than the wait.
 
 An independent reviewer (a model) broke this for the proxy and for some recoveries: on paper, a plan that hears enough intact disks can prove that nothing was lost and record that for gateways, and a parent process could hold the port and its sockets while a gateway restarts. So it is open. An independent reviewer (a model) tried a gateway's own files and clients' sequences for a recovery from backups alone, and found no fix.
+
+## An attempt for recoveries that keep all
+
+From the seventh rules, an era's opening says whether its plan could have lost a block. A gateway was changed to go on through any that could not, and the change was dropped for two reasons. An opening names its ancestors without their terms, so at the next upgrade or recovery the gateway would no longer know that one to be harmless, and would stop every client then, long after and with no warning. And no plan is made unless a broker must rejoin, while one of four keeps all only if at most one must, which needs no recovery. A fix needs that fact in each ancestor's record, which is a change of format.

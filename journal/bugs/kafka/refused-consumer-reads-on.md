@@ -1,0 +1,15 @@
+# A refused consumer went on reading, beside its lanes' new owner
+
+An independent tester (a model) found it.
+
+**How it showed.** A cooperative librdkafka consumer's pattern came to match a new topic. It got one error and kept its partitions. 485 of 1,000 payments then went to two consumers, and 23 of 50 were delivered during a pause by vote.
+
+**The cause.** The gateway ended the consumer and refused its joins, and librdkafka drops its partitions at none of those answers. Its fetches were then a reader's, which a group's bounds hold for only 20 s.
+
+**The fix.** A refused join that lists partitions marks its caller in those topics, and so does a subscription that stops fitting (`refused.go`). Such a caller is served only the lanes that its consumers hold. The mark ends when a join is let in or lists no partition, or after a minute with no refusal and no fetch. A restarted gateway marks it again at its next join. In the same trial no payment now came twice, and none in the pause.
+
+**The option that lost.** The tester's patch answered `ILLEGAL_GENERATION`, at which two versions of librdkafka let go. It rests on one client's habit, and the fence alone was enough.
+
+**Tests.** `TestARefusedConsumerThatKeepsItsPartitionsGetsNothingForAsLongAsItFetches` and `TestARefusedKIP848ConsumerGetsNothingUntilItHasLetGo` failed before.
+
+**Cost.** A reader with a refused consumer's client id waits too, unless it has looked its start up. The log tells it to take an id of its own.
