@@ -70,8 +70,8 @@ type Log struct {
 	wholes    *turns                 // apart, so that a peer that lacks a bundle waits for no reader
 	buffer    atomic.Pointer[[]byte] // for writes, which a sync.Pool would keep dropping
 	scanned   []stretch              // by Open
-	ends      map[uint64]int64       // of the frames in each segment that Open scanned
-	goneUpTo  uint64                 // the last height of any segment that the manifest had, and the folder lacks
+	ends      map[uint64]int64       // of each segment that Open found cut short, or of its frames if it was scanned
+	goneUpTo  uint64                 // the last height of any segment that the manifest had, and the folder lacks any of
 	holes     int
 	warmed    int64 // bytes of the loose bundles that Open found
 

@@ -1,6 +1,8 @@
 package bundlelog
 
 import (
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -55,7 +57,9 @@ func Open(cfg Config) (*Log, error) {
 	if l.onSmallDisk() {
 		l.series.Measure()
 	}
-	l.restore(cfg.Manifest)
+	if err := l.restore(cfg.Manifest); err != nil {
+		return nil, err
+	}
 	for _, p := range l.loose {
 		// A chapter may have taken it in since, and the scan may replace it by a copy that no chapter names.
 		l.keep(p.Segment, cfg.Height)
@@ -85,12 +89,17 @@ func Open(cfg Config) (*Log, error) {
 	return l, nil
 }
 
-func (l *Log) restore(m *wire.BundleManifest) {
+func (l *Log) restore(m *wire.BundleManifest) error {
 	l.tail = Place{Segment: m.GetScanSegment(), Offset: m.GetScanOffset()}
 	for i := range min(len(m.GetSegments()), len(m.GetLastHeights())) {
-		if _, ok := l.series.Find(m.Segments[i]); ok {
-			l.keep(m.Segments[i], m.LastHeights[i])
-		} else {
+		seg, found := l.series.Find(m.Segments[i])
+		if found {
+			l.keep(seg.Number, m.LastHeights[i])
+			if err := l.measure(seg); err != nil {
+				return err
+			}
+		}
+		if _, short := l.ends[seg.Number]; !found || short {
 			l.goneUpTo = max(l.goneUpTo, m.LastHeights[i])
 		}
 	}
@@ -99,6 +108,22 @@ func (l *Log) restore(m *wire.BundleManifest) {
 			l.hold(chapter.RefAt(b.Ref), Place{b.Segment, b.Offset, b.Size})
 		}
 	}
+	return nil
+}
+
+// measure notes the end of a file that is shorter than its name says.
+func (l *Log) measure(seg segment.Segment) error {
+	var size int64
+	err := disk.With(l.fs, seg.Name(), disk.Cached, func(f disk.File) (err error) {
+		size, err = f.Size()
+		return err
+	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // as in a folder that is inspected while it is in use
+		return err
+	} else if size < seg.Size {
+		l.ends[seg.Number] = size
+	}
+	return nil
 }
 
 func (l *Log) scan(seg segment.Segment, from int64) error {
@@ -122,7 +147,9 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 				}
 			}
 		}
-		l.ends[seg.Number] = end
+		if cut, short := l.ends[seg.Number]; !short || end < cut {
+			l.ends[seg.Number] = end
+		}
 		if seg.Begun(f, end) || seg.Begun(f, disk.RoundUp(end)) {
 			l.holes++
 			if past := l.noteRemains(seg, f, end, min(end+maxSpared, seg.Size)); past > end { // so that no write destroys them
@@ -139,13 +166,13 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 // Holes returns the number of places at which Open passed over a damaged or torn frame.
 func (l *Log) Holes() int { return l.holes }
 
-// GoneUpTo returns the highest chapter that may have had bundles in a segment which Open did not find, or 0.
+// GoneUpTo returns the highest chapter that may have had bundles in a segment which Open did not find whole, or 0.
 func (l *Log) GoneUpTo() uint64 { return l.goneUpTo }
 
 // PastEnd reports whether Open found a place's segment to end before it. Ask before the first Append.
 func (l *Log) PastEnd(p Place) bool {
-	end, scanned := l.ends[p.Segment]
-	return scanned && int64(p.Offset) >= end
+	end, known := l.ends[p.Segment]
+	return known && int64(p.Offset)+int64(p.Size) >= end
 }
 
 // stretch is part of a segment.

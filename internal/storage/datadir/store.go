@@ -122,7 +122,8 @@ func loadStore(folder disk.FS, names []string) (*Store, error) {
 	if err := s.openLog(names, restart.GetManifest(), 0); err != nil {
 		return nil, err
 	}
-	return s, s.noteAbsent(s.places.present().beyond(restart.GetFiled()))
+	filed, all := restart.GetFiled(), s.places.present()
+	return s, errors.Join(s.noteAbsent(all.upTo(min(s.log.GoneUpTo(), filed))), s.noteAbsent(all.beyond(filed)))
 }
 
 func readRestart(folder disk.FS) (*wire.StoredRestart, error) {
@@ -144,8 +145,8 @@ func (s *Store) openLog(names []string, manifest *wire.BundleManifest, top uint6
 	return err
 }
 
-// noteAbsent makes gaps of the bundles that the log does not have where some chapters' places say, as when a segment was deleted,
-// or an old copy was laid over the folder. The scrub would take hours to come to them, and the member would count as whole meanwhile.
+// noteAbsent makes gaps of the bundles that the log does not have where some chapters' places say, as when a segment was deleted
+// or cut short, or an old copy was laid over the folder. The scrub would take hours to come to them, and the member would count as whole meanwhile.
 func (s *Store) noteAbsent(chapters keys) error {
 	for k := range chapters.all() {
 		file, err := s.places.open(k)

@@ -430,6 +430,24 @@ func TestAVoterMissesTheChaptersOfASegmentThatIsGoneAsItStarts(t *testing.T) {
 	}
 }
 
+func TestASegmentThatIsCutShortIsMissedAtTheStart(t *testing.T) {
+	script, own, apart := newScript(20, 100_000), simhost.NewDisk(0), simhost.NewDisk(1)
+	voter := createVoter(t, simhost.NewDisk(2))
+	_, err := playThrough(script, script.Blocks, voter, openStore(t, apart))
+	must(t, errors.Join(err, script.Play(create(t, own.Mount()), 0, 20)))
+	for _, d := range []*simhost.Disk{own, apart} {
+		name := named(t, d.Mount(), "bundles-")[0]
+		content, err := disk.ReadFile(d.Mount(), name)
+		must(t, errors.Join(err, disk.WriteFile(d.Mount(), name, content[:len(content)/4])))
+	}
+	if open(t, own.Mount()).Usage().MissingBlocks == 0 {
+		t.Error("a voter misses nothing")
+	}
+	if lacking, err := offer(voter, 5, openStore(t, apart)); err != nil || len(lacking) == 0 {
+		t.Errorf("a store lacks nothing: %v", err)
+	}
+}
+
 func TestAStoreDoesNotClaimTheBundlesThatAnOldCopyWasLaidOver(t *testing.T) {
 	script, voter, d, old := newScript(10, 1000), createVoter(t, simhost.NewDisk(0)), simhost.NewDisk(1), simhost.NewDisk(1)
 	s := openStore(t, d)
