@@ -77,6 +77,12 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, how Planning) (f
 		return nil, unheard, fmt.Errorf("%w: these have later blocks, and are still looking for their events: %s. Start all their stores, on empty folders if those are lost, "+
 			"and plan again in a moment. To give those blocks up, plan with --without", tallylog.ErrRefused, strings.Join(plan.Names(plan.Searching()), ", "))
 	}
+	// A broker answers nobody while it checks a backup, which may be the only copy of the history.
+	awaited := slices.DeleteFunc(plan.Unheard(), func(seat wire.Seat) bool { return slices.Contains(leftOut, seat) })
+	if plan.Statement.GetHeight() == 0 && len(awaited) > 0 {
+		return nil, unheard, fmt.Errorf("%w: the cluster would come back empty, and these were not heard: %s. One that was started on a backup answers once it has checked it, "+
+			"so plan again then. To give up what they hold, plan with --without", tallylog.ErrRefused, strings.Join(plan.Names(awaited), ", "))
+	}
 	return plan.File(), unheard, nil
 }
 
