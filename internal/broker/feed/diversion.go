@@ -1,9 +1,6 @@
 package feed
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -59,7 +56,7 @@ func (s *subscription) needed() bool {
 	}
 	// A source that the commits have overtaken since it was asked is only slow.
 	committed := min(s.committedAtOpen, c.feed.spool.Committed(s.lane))
-	return s.next >= max(committed, c.feed.resends[wire.WorkerID(c.hello.Worker)][tenure{s.strand, g.Epoch}][0])
+	return s.next >= max(committed, c.feed.tenures[wire.WorkerID(c.hello.Worker)][tenureID{s.strand, g.Epoch}].reaches[0])
 }
 
 func (c *consumer) hasOwnGroup() bool { return identity.OwnerOf(c.hello.Group) != "" }
@@ -70,48 +67,4 @@ func (s *subscription) grantOfNext() *wire.Grant {
 		return g
 	}
 	return nil
-}
-
-// tenure names one grant of a worker's.
-type tenure struct {
-	strand wire.Strand
-	epoch  uint64
-}
-
-// reaches is the furthest offsets, in rising order, that an owner's earlier subscriptions were sent up to. What lies below them
-// all is not needed again. An honest owner asks again for vouchers, and after a lost connection, but seldom so often.
-type reaches [3]uint64
-
-// resends outlast a worker's connections.
-type resends map[wire.WorkerID]map[tenure]reaches
-
-// noteReach is for a subscription that is the owner's no longer.
-func (s *subscription) noteReach() {
-	all, w := s.consumer.feed.resends, s.consumer.session()
-	if w == nil || s.next == s.from {
-		return
-	}
-	if g := grantOf(w.Assignment.GetGrants(), s.strand); g != nil {
-		if all[w.ID] == nil {
-			all[w.ID] = map[tenure]reaches{}
-		}
-		t := tenure{s.strand, g.Epoch}
-		r := all[w.ID][t]
-		r[0] = max(r[0], s.next)
-		slices.Sort(r[:])
-		all[w.ID][t] = r
-	}
-}
-
-// forgetResends drops those of the grants that have ended.
-func (f *Feed) forgetResends(reassigned []wire.WorkerID) {
-	for _, id := range reassigned {
-		if w, live := f.block.Workers.Get(id); live {
-			maps.DeleteFunc(f.resends[id], func(t tenure, _ reaches) bool {
-				return grantOf(w.Assignment.GetGrants(), t.strand).GetEpoch() != t.epoch
-			})
-		} else {
-			delete(f.resends, id)
-		}
-	}
 }

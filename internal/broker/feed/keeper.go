@@ -97,7 +97,8 @@ func (f *Feed) sentBelow(id lane.ID) (offset uint64) {
 func (k Keeper) Refill(s *spoollink.Step, done func(kept bool)) {
 	f := k.f
 	f.cfg.Loop.Post(func() {
-		f.sweptAt.Store(f.cfg.Loop.Now().UnixNano())
+		now := f.cfg.Loop.Now()
+		f.sweepPaused = now.Sub(time.Unix(0, f.sweptAt.Swap(now.UnixNano()))) > sweepPause
 		var lacking []payloads.Stretch
 		for _, one := range s.Stretches {
 			// An owner that could not wait may have read it already.
@@ -131,7 +132,7 @@ type refill struct {
 }
 
 func (k Keeper) finish(r *refill) {
-	f, failed := k.f, 0
+	f, failed, before := k.f, 0, k.f.late.swept.bytes
 	if r.step.Stamp != f.stamp {
 		r.done(false)
 		return
@@ -149,7 +150,7 @@ func (k Keeper) finish(r *refill) {
 			w.wakeBelow(one.Range().To, sendSoon)
 		}
 	}
-	f.spool.Settled(func() { r.done(2*failed <= len(r.runs)) })
+	f.spool.Settled(int(f.late.swept.bytes-before), func() { r.done(2*failed <= len(r.runs)) })
 }
 
 // Look is a spoollink.Lookup.

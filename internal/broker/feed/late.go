@@ -14,6 +14,10 @@ const (
 	holeLasts = time.Second
 	// sweepPatience is how long an owner waits for the sweep to bring anything.
 	sweepPatience = 2 * time.Second
+	// The sweep has half of a spool's memory under way at once. If that memory holds under sweepRound of new events, it cannot gain on them.
+	sweepRound = 100 * time.Millisecond
+	// A sweep whose steps are sweepPause apart only trickles, so what it brings does not renew that patience.
+	sweepPause = 500 * time.Millisecond
 )
 
 // hole is where a subscription's events are in no spool.
@@ -30,7 +34,7 @@ type hole struct {
 func (s *subscription) readSpooled() {
 	f, stamp := s.consumer.feed, s.consumer.feed.stamp
 	ask := spool.Ask{Lane: s.lane, Range: lane.Range{From: s.next, To: f.block.Lanes.End(s.lane)}, MaxBytes: s.askedBytes(), FirstBytes: lane.EventOverhead + lane.MaxEventSize}
-	if s.portion.small {
+	if ask.Member, ask.MemoryOnly = s.consumer.member, !s.portion.needed; s.portion.small {
 		ask.FirstBytes = homelink.SmallEvent
 	}
 	if s.readAt = f.cfg.Loop.Now(); s.hole.since.IsZero() {
@@ -39,8 +43,9 @@ func (s *subscription) readSpooled() {
 	end := func(p spool.Piece, count *traffic) {
 		run, err := p.Run(s.lane)
 		if p.Next == ask.From && err == nil && stamp == f.stamp {
-			count.add(&run)
-			s.hole.since = f.cfg.Loop.Now()
+			if count.add(&run); !f.sweepPaused || !f.Keeper().Sweeping() {
+				s.hole.since = f.cfg.Loop.Now()
+			}
 			s.finishRead(&run, nil)
 			return
 		}
@@ -69,7 +74,7 @@ func (s *subscription) readSpooled() {
 
 // isSweptFor reports whether the sweep is told of the subscription.
 func (s *subscription) isSweptFor() bool {
-	return s.earns() && s.behind() && s.consumer.feed.spool.Needs(s.lane, s.next)
+	return s.behind() && s.consumer.feed.spool.Needs(s.lane, s.next) && s.needed()
 }
 
 // expectsSweep reports whether the sweep will bring its next event. After a start, that is likely until the first survey tells.
@@ -77,10 +82,12 @@ func (s *subscription) isSweptFor() bool {
 func (s *subscription) expectsSweep() bool {
 	f := s.consumer.feed
 	switch {
+	case float64(f.cfg.Spool.Memory) < f.pace.appended.rate.Mean*sweepRound.Seconds():
+		return false
 	case !s.hole.awaited && s.next+farEvents >= f.block.Lanes.End(s.lane):
 		return false
 	case f.cfg.Loop.Now().Before(f.firstSurveyBy):
-		return s.earns()
+		return s.needed()
 	}
 	return s.isSweptFor() && s.next < f.sweptBelow.Get(s.lane)
 }

@@ -3,13 +3,10 @@ package feed
 import (
 	"testing"
 	"time"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // Its disk is idle. See journal/bugs/groups/sweep-trickles.md.
 func TestAnOwnerCatchesUpThoughTheSweepBringsLessThanArrives(t *testing.T) {
-	known.Bug(t)
 	const seconds, arriving = 20, 5
 	r := newRig(t, Config{})
 	r.append(100, make([]uint32, 2*farEvents)...)

@@ -3,8 +3,6 @@ package worker_test
 import (
 	"testing"
 	"time"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestABacklogOfLargeEventsMovesWhileSmallOnesGoOn(t *testing.T) {
@@ -13,7 +11,6 @@ func TestABacklogOfLargeEventsMovesWhileSmallOnesGoOn(t *testing.T) {
 
 // While new events come, a source still sends old ones at 8 MiB/s, which is 136 of these.
 func TestABacklogOfLargeEventsGetsMostOfTheLeastRate(t *testing.T) {
-	known.Bug(t)
 	wantLargeEventsBesideSmall(t, 100)
 }
 

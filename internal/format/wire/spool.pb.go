@@ -668,6 +668,8 @@ type SpoolAsk struct {
 	To            uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
 	MaxBytes      uint32                 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	FirstBytes    uint32                 `protobuf:"varint,6,opt,name=first_bytes,json=firstBytes,proto3" json:"first_bytes,omitempty"` // no events are wanted if the first is larger
+	Member        uint32                 `protobuf:"varint,7,opt,name=member,proto3" json:"member,omitempty"`                           // whose consumer asks
+	MemoryOnly    bool                   `protobuf:"varint,8,opt,name=memory_only,json=memoryOnly,proto3" json:"memory_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +744,20 @@ func (x *SpoolAsk) GetFirstBytes() uint32 {
 		return x.FirstBytes
 	}
 	return 0
+}
+
+func (x *SpoolAsk) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *SpoolAsk) GetMemoryOnly() bool {
+	if x != nil {
+		return x.MemoryOnly
+	}
+	return false
 }
 
 // SpoolPiece answers one ask. Its records lie in the frame's body, after those of the pieces before it.
@@ -996,7 +1012,7 @@ const file_spool_proto_rawDesc = "" +
 	"\x04shed\x18\x04 \x01(\x04R\x04shed\"a\n" +
 	"\tSpoolCall\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.tallylog.HistoryStampR\x05stamp\x12&\n" +
-	"\x04asks\x18\x02 \x03(\v2\x12.tallylog.SpoolAskR\x04asks\"\x96\x01\n" +
+	"\x04asks\x18\x02 \x03(\v2\x12.tallylog.SpoolAskR\x04asks\"\xcf\x01\n" +
 	"\bSpoolAsk\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x12\n" +
@@ -1004,7 +1020,10 @@ const file_spool_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x1f\n" +
 	"\vfirst_bytes\x18\x06 \x01(\rR\n" +
-	"firstBytes\"L\n" +
+	"firstBytes\x12\x16\n" +
+	"\x06member\x18\a \x01(\rR\x06member\x12\x1f\n" +
+	"\vmemory_only\x18\b \x01(\bR\n" +
+	"memoryOnly\"L\n" +
 	"\n" +
 	"SpoolPiece\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\fR\x06before\x12\x12\n" +

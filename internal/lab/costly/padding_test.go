@@ -113,3 +113,16 @@ func TestAPaddedRequestCostsExecutionLittleAndLeavesNothingBehind(t *testing.T) 
 		}
 	}
 }
+
+func TestAListThatIsLongerThanAnyHonestOneIsRefusedUnread(t *testing.T) {
+	h, long := newHostileUnder(identity.NewestRules, 16), make([]uint32, paddingBytes)
+	for _, request := range []*wire.Request{
+		{Op: &wire.Request_RenewProducer{RenewProducer: &wire.RenewProducer{Session: h.Session, AwaitedTopics: make([]byte, paddingBytes)}}},
+		{Op: &wire.Request_Writer{Writer: wire.Encode(&wire.WriterRequest{Lanes: long})}},
+		{Op: &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Pause{Pause: wire.Encode(&wire.Pause{Group: h.Group, Lanes: long})}}}},
+	} {
+		if refusal := h.Do(h.client, request).Refusal; !strings.Contains(refusal.GetReason(), "name each once") {
+			t.Errorf("%T got %v", request.Op, refusal)
+		}
+	}
+}

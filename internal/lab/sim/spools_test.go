@@ -38,6 +38,19 @@ func TestABacklogOfTenTimesTheSpoolsMemoryDrains(t *testing.T) {
 	}
 }
 
+// Commits are surveyed once a second.
+func TestABacklogDrainsThroughTinySpools(t *testing.T) {
+	t.Parallel()
+	for name, bytes := range map[string]int64{"the sweep is quick enough": 64 << 10, "owners must read for themselves": 8 << 10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := smallSpools()
+			s.slowerDisks, s.spoolBytes = 1, bytes
+			overload{script: onlyGroupStartsLate, rate: slowReadsRate / 2, site: s}.require(t)
+		})
+	}
+}
+
 // The second group never runs, so nothing leaves the spools, and they are full long before the backlog has gone
 // through them. Rogues and a deploy spread the lanes out meanwhile.
 func TestABacklogThatIsLargerThanTheSpoolsDrainsThroughADeploy(t *testing.T) {

@@ -42,6 +42,9 @@ type Ask struct {
 	lane.Range
 	// The records come to at most MaxBytes, unless there is just one. If the first event is over FirstBytes, there is none.
 	MaxBytes, FirstBytes int
+	// Members take turns at the files. A read of those costs a whole chunk and its place in memory, so they are for owners.
+	Member     wire.MemberID
+	MemoryOnly bool
 }
 
 // takes reports whether an event may follow so many bytes of records.

@@ -3,11 +3,17 @@ package spool
 import (
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // maxReading is enough to keep a disk busy, though each read also waits for a busy loop. A sync waits for all that the disk has been asked for.
 const maxReading = 6
+
+// Whoever puts has a line among the reads, as a member has, so that no reader can keep it from the disk.
+const puttersLine wire.MemberID = 0
+
+func lineOf(member wire.MemberID) wire.MemberID { return member + 1 }
 
 // Read calls done once, later, on the loop.
 func (s *Spool) Read(ask Ask, done func(Piece)) {
@@ -17,8 +23,14 @@ func (s *Spool) Read(ask Ask, done func(Piece)) {
 		} else if chunks[0].data != nil {
 			p, _ := cut(&ask, copies(chunks))
 			done(p)
+		} else if ask.MemoryOnly {
+			done(Nothing())
 		} else {
-			s.reads = append(s.reads, func() { s.readFiles(&ask, done) })
+			bytes := 0
+			for _, c := range chunks {
+				bytes += c.size
+			}
+			s.reads.Push(lineOf(ask.Member), func() { s.readFiles(&ask, done) }, bytes)
 			s.startReads()
 		}
 	})
@@ -53,12 +65,9 @@ func copies(chunks []*chunk) []chunk {
 }
 
 func (s *Spool) startReads() {
-	for s.reading < maxReading && len(s.reads) > 0 {
-		read := s.reads[0]
-		s.reads[0], s.reads = nil, s.reads[1:]
-		read()
+	for s.reading < maxReading && s.reads.Len() > 0 {
+		s.reads.Take(1, 0)[0]()
 	}
-	s.settle()
 }
 
 func (s *Spool) readFiles(ask *Ask, done func(Piece)) {

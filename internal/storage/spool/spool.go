@@ -18,6 +18,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
@@ -59,7 +60,7 @@ type Spool struct {
 	writing              bool
 	warned               time.Time
 	settling             []func()
-	reads                []func() // that wait for the disk
+	reads                fair.Queue[func()] // that wait for the disk
 	reading              int
 }
 
@@ -252,20 +253,23 @@ func (s *Spool) put(run *lane.Run, awaited bool) {
 	s.spill()
 }
 
-// Settled calls done, perhaps at once, when the disk is not too far behind, and no read waits for it.
-func (s *Spool) Settled(done func()) {
-	if s.writing && s.memory >= s.mark(putsWaitAt) || len(s.reads) > 0 {
+// Settled calls done, perhaps at once, when the disk is not too far behind, and reads have had their turn beside so many bytes that were put.
+func (s *Spool) Settled(bytes int, done func()) {
+	s.reads.Push(puttersLine, func() {
 		s.settling = append(s.settling, done)
-	} else {
-		done()
-	}
+		s.settle()
+	}, bytes)
+	s.startReads()
 }
 
 func (s *Spool) settle() {
+	if s.writing && s.memory >= s.mark(putsWaitAt) {
+		return
+	}
 	waiting := s.settling
 	s.settling = nil
 	for _, done := range waiting {
-		s.Settled(done)
+		done()
 	}
 }
 

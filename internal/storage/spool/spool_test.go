@@ -134,7 +134,7 @@ func (r *rig) drain(topic wire.TopicID, maxBytes int) (events uint64) {
 	for last := uint64(math.MaxUint64); last != events; r.RunFor(time.Second) {
 		last = events
 		for number := range next {
-			ask := Ask{lane.ID{Topic: topic, Number: uint32(number)}, lane.Range{From: next[number], To: math.MaxUint64}, maxBytes, math.MaxInt}
+			ask := Ask{Lane: lane.ID{Topic: topic, Number: uint32(number)}, Range: lane.Range{From: next[number], To: math.MaxUint64}, MaxBytes: maxBytes, FirstBytes: math.MaxInt}
 			r.ask(ask, func(_ Piece, n int) { next[number], events = next[number]+uint64(n), events+uint64(n) })
 		}
 	}
@@ -165,6 +165,26 @@ func TestABacklogOfTenTimesTheMemoryIsReadBackOnceAndThenFreed(t *testing.T) {
 		}
 		r.Need(lane.Table[uint64]{1: slices.Repeat([]uint64{end}, laneCount)})
 		r.wantEmpty()
+	}
+}
+
+func TestOneMembersReadsOfTheFilesHoldUpNeitherAnothersNorWhoeverPuts(t *testing.T) {
+	const flood = 500
+	r := newRig(t, 1)
+	end := r.backlog(1, 20*memory)
+	r.cfg.Memory = 0 // so that no chunk is kept
+	r.RunFor(time.Second)
+	var answered, before, settled int
+	for i := range flood {
+		r.ask(Ask{Lane: lane.ID{Topic: 1}, Range: lane.Range{From: uint64(i) % (end / 2), To: end}, MaxBytes: 1, FirstBytes: math.MaxInt, Member: 1}, func(Piece, int) {
+			if answered++; answered == 2*maxReading {
+				r.ask(Ask{Lane: lane.ID{Topic: 1, Number: 1}, Range: lane.Range{To: end}, MaxBytes: 1, FirstBytes: math.MaxInt, Member: 2}, func(Piece, int) { before = answered })
+				r.Settled(maxChunk, func() { settled = answered })
+			}
+		})
+	}
+	if r.RunFor(time.Minute); answered != flood || min(before, settled) == 0 || max(before, settled) > flood/10 {
+		t.Errorf("of %d reads, %d came before another member's, and %d before a put had settled", answered, before, settled)
 	}
 }
 
@@ -272,7 +292,7 @@ func TestNothingButTrueEventsComesBackWhateverTheDiskDoes(t *testing.T) {
 				r.Put(r.run(id, within.From, within.To, sizes))
 			case n < 800:
 				asked++
-				r.ask(Ask{id, within, sizes(), 2 * sizes()}, func(_ Piece, n int) { answered, events = answered+1, events+n })
+				r.ask(Ask{Lane: id, Range: within, MaxBytes: sizes(), FirstBytes: 2 * sizes()}, func(_ Piece, n int) { answered, events = answered+1, events+n })
 			case n < 900:
 				r.RunFor(time.Duration(r.rand.IntN(1000)) * time.Microsecond)
 			case n < 980:

@@ -16,8 +16,12 @@
 
 The last two rows are of one run each, on four shared cores, with backlogs that differ by a tenth.
 
-**Still open.** Each large event is still read and paid for twice, and the worker still gets under a quarter of the least rate at first. A read that gave only the next event's size would mend that. Payments that come in bursts may also keep the leeway from growing, which was not looked into.
+**It still paid twice.** With 512 lanes and 20 MB/s, of which nearly all was in events of 1 MB, a group that started 15 s late lost ground for a minute on idle machines. The reads that told it each event's size used up its member's share.
 
-**Tests.** `TestABacklogOfLargeEventsMovesWhileSmallOnesGoOn` fails without the fix. `TestABacklogOfLargeEventsGetsMostOfTheLeastRate` is marked.
+An owner of a voted group now pays nothing for that read. The feed notes for each grant how far it has gone, whatever the owner's connections, so each needed event is free only once and in rising order. A hostile owner thus gains at most one read of its own backlog. On real processes the group was then level in 10 s, where the build before took 55, each in one run on crowded cores.
+
+Each large event is still read twice. To keep it until the loan comes would fill a worker's room with events that it has not chosen to take next, and a read of the size alone needs a new call at every store. Neither was built.
+
+**Tests.** `TestABacklogOfLargeEventsMovesWhileSmallOnesGoOn`, `TestABacklogOfLargeEventsGetsMostOfTheLeastRate` and `TestAnOwnerLearnsTheSizeOfEachLargeEventFreeOnlyOnce`.
 
 **Found by** an independent tester of groups over several topics (a model), on real processes.

@@ -44,6 +44,7 @@ func (c *Call) Message() *wire.SpoolCall {
 	for _, a := range c.Asks {
 		m.Asks = append(m.Asks, &wire.SpoolAsk{
 			Topic: uint32(a.Lane.Topic), Lane: a.Lane.Number, From: a.From, To: a.To, MaxBytes: uint32(a.MaxBytes), FirstBytes: uint32(a.FirstBytes),
+			Member: uint32(a.Member), MemoryOnly: a.MemoryOnly,
 		})
 	}
 	return m
@@ -53,8 +54,11 @@ func (c *Call) Message() *wire.SpoolCall {
 func CallIn(m *wire.SpoolCall) (*Call, error) {
 	c := &Call{}
 	for _, a := range m.GetAsks() {
-		id := lane.ID{Topic: wire.TopicID(a.Topic), Number: a.Lane}
-		if !c.Add(stampIn(m.Stamp), spool.Ask{Lane: id, Range: lane.Range{From: a.From, To: a.To}, MaxBytes: int(a.MaxBytes), FirstBytes: int(a.FirstBytes)}) {
+		ask := spool.Ask{
+			Lane: lane.ID{Topic: wire.TopicID(a.Topic), Number: a.Lane}, Range: lane.Range{From: a.From, To: a.To},
+			MaxBytes: int(a.MaxBytes), FirstBytes: int(a.FirstBytes), Member: wire.MemberID(a.Member), MemoryOnly: a.MemoryOnly,
+		}
+		if !c.Add(stampIn(m.Stamp), ask) {
 			return nil, ErrMalformed
 		}
 	}

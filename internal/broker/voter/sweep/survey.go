@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
 	"github.com/tallyway/tallylog/internal/core/group"
@@ -32,8 +33,9 @@ const (
 
 // want is the events of a lane from an offset on.
 type want struct {
-	lane lane.ID
-	from uint64
+	lane  lane.ID
+	from  uint64
+	owned bool // by a worker that is here
 }
 
 // standing is a group's in one lane.
@@ -54,6 +56,7 @@ func (s standing) leads(other standing) bool {
 type survey struct {
 	spoollink.Survey
 	number  uint64
+	at      time.Time
 	wants   [ranks][]want
 	leaders lane.Table[standing]
 	// kept is the urgent lanes, in order.
@@ -122,8 +125,8 @@ func (v *survey) take(keepers []*keeper, answers []spoollink.Holdings) {
 			}
 			for _, next := range one.Owners {
 				if v.ownedAt.Set(id, len(v.keepers)); next < v.leaders.Get(id).from {
-					v.wants[yielding] = append(v.wants[yielding], want{id, next})
-				} else {
+					v.wants[yielding] = append(v.wants[yielding], want{id, next, true})
+				} else if was := reached.Get(id); was == 0 || next < was {
 					reached.Set(id, next+1)
 				}
 			}
@@ -131,10 +134,13 @@ func (v *survey) take(keepers []*keeper, answers []spoollink.Holdings) {
 	}
 	for _, id := range v.kept {
 		from := max(v.leaders.Get(id).from, v.shed.Get(id))
-		if next := reached.Get(id); next > 0 {
+		next := reached.Get(id)
+		if next > 0 {
 			from = next - 1
 		}
-		v.wants[urgent] = append(v.wants[urgent], want{id, from})
+		if from < v.ends.Get(id) { // or an idle group's empty lanes would shorten every lead
+			v.wants[urgent] = append(v.wants[urgent], want{id, from, next > 0})
+		}
 	}
 }
 
@@ -176,6 +182,14 @@ func (v *survey) holes(r rank, eventBytes map[wire.TopicID]float64) (holes []hol
 		}
 	}
 	return slices.DeleteFunc(holes, hole.Empty)
+}
+
+// starves reports whether an owner has had all that the spools have for it, and needs more.
+func (v *survey) starves() bool {
+	return slices.ContainsFunc(slices.Concat(v.wants[:]...), func(w want) bool {
+		h := v.holeFrom(w.lane, w.from)
+		return w.owned && !h.Empty() && h.From == w.from
+	})
 }
 
 // lead returns how many bytes the sweep may go ahead of each want, on average.

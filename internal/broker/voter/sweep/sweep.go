@@ -36,6 +36,9 @@ const (
 	// What was sent counts as held for between one and two of these, by when a survey shows whether it is.
 	// So events that cannot be read hold up no others.
 	retryAfter = 4 * time.Second
+	// Only a survey tells how far owners have got. So a sweep that has its lead rests for less while they use that up, as with small spools.
+	// The least rest leaves the loops nearly idle, however many lanes are late.
+	longestRest, leastRest, restPerLane = time.Second, 5 * time.Millisecond, 20 * time.Microsecond
 	// meanOver is about how many stretches the mean size of a topic's events goes by.
 	meanOver = 16
 )
@@ -71,10 +74,11 @@ type Sweep struct {
 
 	passage *passage
 	turn    uint64
-	rate    float64     // of yielding events, in bytes a second
-	paced   *loop.Alarm // is set until a passage that is not urgent may go on
-	busy    bool        // with the disk
-	resting bool        // until the next survey
+	rate    float64       // of yielding events, in bytes a second
+	paced   *loop.Alarm   // is set until a passage that is not urgent may go on
+	busy    bool          // with the disk
+	resting bool          // until the next survey
+	rest    time.Duration // how soon that comes, if it has its lead
 }
 
 type keeper struct {
@@ -85,7 +89,7 @@ type keeper struct {
 // New answers homes. It does nothing until StartServing.
 func New(cfg Config) *Sweep {
 	s := &Sweep{cfg: cfg, keepers: []*keeper{{Keeper: cfg.Own}}, eventBytes: map[wire.TopicID]float64{}}
-	s.rate, s.paced = leastRate, loop.NewAlarm(cfg.Loop, s.advance)
+	s.rate, s.rest, s.paced = leastRate, longestRest, loop.NewAlarm(cfg.Loop, s.advance)
 	s.again = loop.NewAlarm(cfg.Loop, s.survey)
 	s.forgetSent()
 	cfg.Network.Serve(cfg.Loop, spoollink.Channel, pass.Siblings(cfg.Trust, cfg.Self, s.accept))
@@ -132,7 +136,7 @@ func (s *Sweep) forgetSent() {
 func (s *Sweep) ask(v *survey) {
 	s.surveys++
 	keepers, answers, left := slices.Clone(s.keepers), make([]spoollink.Holdings, len(s.keepers)), len(s.keepers)
-	v.number = s.surveys
+	v.number, v.at = s.surveys, s.cfg.Loop.Now()
 	for i, k := range keepers {
 		k.Survey(&v.Survey, func(h spoollink.Holdings) {
 			s.cfg.Loop.Post(func() {
@@ -157,7 +161,14 @@ func (s *Sweep) adopt(v *survey) {
 		}
 	}
 	if s.known != nil {
-		s.rate = max(paceGain*v.taken(s.known, s.eventBytes), leastRate) // a survey is about a second
+		// The rate is a mean over about a second, however often surveys come.
+		passed := v.at.Sub(s.known.at).Seconds()
+		s.rate = max(s.rate*max(1-passed, 0)+paceGain*v.taken(s.known, s.eventBytes)/max(passed, 1), leastRate)
+	}
+	if s.resting && v.starves() {
+		s.rest = max(s.rest/4, leastRest+time.Duration(len(v.Late))*restPerLane)
+	} else if s.resting {
+		s.rest = min(s.rest*5/4, longestRest)
 	}
 	if s.known, s.resting = v, false; s.passage != nil && s.passage.rank != urgent && len(v.holes(urgent, s.eventBytes)) > 0 {
 		s.passage = nil
@@ -194,7 +205,9 @@ func (s *Sweep) plan(r rank) {
 	var holes []hole
 	for ; len(holes) == 0; r++ {
 		if r == ranks {
-			s.resting = true
+			if s.resting = true; s.rest < longestRest {
+				s.again.Within(s.rest)
+			}
 			return
 		}
 		holes = v.holes(r, s.eventBytes)

@@ -1,0 +1,69 @@
+package feed
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// tenures is what a feed has done under each worker's grants. They outlast its connections, so that it gains nothing by asking anew.
+type tenures map[wire.WorkerID]map[tenureID]tenure
+
+type tenureID struct {
+	strand wire.Strand
+	epoch  uint64
+}
+
+type tenure struct {
+	// reaches is the furthest offsets, in rising order, that the owner's earlier subscriptions were sent up to. What lies below them
+	// all is not needed again. An honest owner asks again for vouchers, and after a lost connection, but seldom so often.
+	reaches [3]uint64
+	sizedTo uint64 // the end of the last event that was read only for its size
+}
+
+// amendTenure does nothing unless the consumer's session has the lane.
+func (s *subscription) amendTenure(amend func(*tenure)) {
+	all, w := s.consumer.feed.tenures, s.consumer.session()
+	if w == nil {
+		return
+	}
+	if g := grantOf(w.Assignment.GetGrants(), s.strand); g != nil {
+		if all[w.ID] == nil {
+			all[w.ID] = map[tenureID]tenure{}
+		}
+		id := tenureID{s.strand, g.Epoch}
+		t := all[w.ID][id]
+		amend(&t)
+		all[w.ID][id] = t
+	}
+}
+
+// noteReach is for a subscription that is the owner's no longer.
+func (s *subscription) noteReach() {
+	if s.next > s.from {
+		s.amendTenure(func(t *tenure) {
+			t.reaches[0] = max(t.reaches[0], s.next)
+			slices.Sort(t.reaches[:])
+		})
+	}
+}
+
+// firstSizing notes that the next event was read only for its size, and reports whether it lies past all that were before.
+func (s *subscription) firstSizing() (first bool) {
+	s.amendTenure(func(t *tenure) { first, t.sizedTo = s.next >= t.sizedTo, max(t.sizedTo, s.next+1) })
+	return first
+}
+
+// forgetTenures drops those of the grants that have ended.
+func (f *Feed) forgetTenures(reassigned []wire.WorkerID) {
+	for _, worker := range reassigned {
+		if w, live := f.block.Workers.Get(worker); live {
+			maps.DeleteFunc(f.tenures[worker], func(id tenureID, _ tenure) bool {
+				return grantOf(w.Assignment.GetGrants(), id.strand).GetEpoch() != id.epoch
+			})
+		} else {
+			delete(f.tenures, worker)
+		}
+	}
+}
