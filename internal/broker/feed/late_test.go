@@ -15,9 +15,8 @@ func TestOnlyOwnersReadTheSpoolsFiles(t *testing.T) {
 	const events = 1000
 	folder := spool.In(simhost.New(1).Machine("disk").Start(nil, nil).Disk)
 	r := newRig(t, Config{Spool: spool.Config{Memory: 256 << 10, Folder: folder, Room: func() int64 { return 1 << 30 }}})
-	r.survey(0)
 	r.append(1000, make([]uint32, events)...)
-	r.RunFor(ms)
+	r.survey(0)
 	r.feed.emptyCache()
 	r.RunFor(time.Second)
 	owner, reader := r.worker(), r.reader(2)

@@ -18,14 +18,15 @@ func lineOf(member wire.MemberID) wire.MemberID { return member + 1 }
 // Read calls done once, later, on the loop.
 func (s *Spool) Read(ask Ask, done func(Piece)) {
 	s.cfg.Loop.Post(func() {
-		if chunks := s.span(&ask); len(chunks) == 0 {
+		switch chunks := s.span(&ask); {
+		case len(chunks) == 0:
 			done(Piece{Next: s.Held(ask.Lane).Next(ask.From)})
-		} else if chunks[0].data != nil {
+		case chunks[0].data != nil:
 			p, _ := cut(&ask, copies(chunks))
 			done(p)
-		} else if ask.MemoryOnly {
+		case ask.MemoryOnly:
 			done(Nothing())
-		} else {
+		default:
 			bytes := 0
 			for _, c := range chunks {
 				bytes += c.size
