@@ -53,7 +53,7 @@ func (s *State) publish(r *identity.Request, op *wire.Revoke) *wire.Refusal {
 	}
 	refusal := check(member, next.Member(member))
 	if refusal == nil {
-		refusal = s.payForPublication(member)
+		refusal = payForPublication(s, member)
 	}
 	if refusal == nil {
 		s.enact(&proposal{Request: r}, next)
@@ -62,7 +62,7 @@ func (s *State) publish(r *identity.Request, op *wire.Revoke) *wire.Refusal {
 }
 
 // payForPublication never refuses one that shuts out a revoked reader. Only a vote makes room for more revocations.
-func (s *State) payForPublication(id wire.MemberID) *wire.Refusal {
+func payForPublication(s *State, id wire.MemberID) *wire.Refusal {
 	if s.cluster.Rules() < identity.EighthRules {
 		return nil
 	}

@@ -13,10 +13,10 @@ import (
 
 // Snapshot returns the state as a message that later blocks do not change.
 func (s *State) Snapshot() *wire.ControlSnapshot {
-	return s.snapshotWith(withoutRepeatedKeys(s.history))
+	return snapshotWith(s, withoutRepeatedKeys(s.history))
 }
 
-func (s *State) snapshotWith(history []*wire.AppliedChange) *wire.ControlSnapshot {
+func snapshotWith(s *State, history []*wire.AppliedChange) *wire.ControlSnapshot {
 	snapshot := &wire.ControlSnapshot{
 		Height: s.height, Term: s.term, Time: s.time, Elapsed: s.elapsed, Cluster: s.cluster.Config,
 		LastStream: uint64(s.streams.last), Used: s.used.snapshot(), Recoveries: s.recoveries, Beacon: s.beacon,
@@ -98,7 +98,7 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 
 // Clone returns a state that judges and applies blocks as this one does.
 func (s *State) Clone() *State {
-	clone, err := Restore(s.cluster, s.snapshotWith(s.history))
+	clone, err := Restore(s.cluster, snapshotWith(s, s.history))
 	if err != nil {
 		panic("control: a state's own snapshot does not fit: " + err.Error())
 	}
