@@ -75,12 +75,12 @@ func payForPublication(s *State, id wire.MemberID) *wire.Refusal {
 	if added < freeBytes {
 		return nil
 	}
-	room := s.rooms.of(id)
-	if int(room.PublishedFor) >= len(s.cluster.Member(id).GetRevoked()) {
+	paid := s.rooms.of(id)
+	if int(paid.PublishedFor) >= len(s.cluster.Member(id).GetRevoked()) {
 		return wire.Refuse(wire.Refusal_LIMIT, "until the next vote, the member may publish reading keys only once for each certificate that it revokes: revoke the reader's, or have any proposal carried")
 	}
-	room.PublishedFor++
-	s.rooms = s.rooms.with(room)
+	paid.PublishedFor++
+	s.rooms = s.rooms.with(paid)
 	return nil
 }
 
