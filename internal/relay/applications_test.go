@@ -52,10 +52,10 @@ func (a *application) resolved(b *producer.Batch) {
 }
 
 // offer has each producer add an event at every interval, unless the application has so many batches waiting.
-func (a *application) offer(size int, every time.Duration, backlog int) loop.Timer {
+func (a *application) offer(size int, every time.Duration, backlog int) {
 	event := []lane.Fields{{Lane: lane.ID{Topic: 1}, Value: make([]byte, size)}}
 	turn := 0
-	return loop.Every(a.loop, every/time.Duration(len(a.producers)), func() {
+	loop.Every(a.loop, every/time.Duration(len(a.producers)), func() {
 		if turn++; len(a.added) >= backlog {
 			return
 		}
