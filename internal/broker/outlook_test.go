@@ -41,7 +41,7 @@ func TestADiskIsSaidToFillOnlyIfRetentionWillNotSaveIt(t *testing.T) {
 		"too soon to say":             {grown(start, 2*time.Second, megabyte, busy), large, 0},
 		"an old burst is forgotten":   {grown(grown(start, time.Hour, 99*megabyte, busy), 2*growthWindow, megabyte, busy), large, 10 * time.Minute},
 	} {
-		if got := c.outlook.fullIn(usage, c.settings); got != c.want {
+		if got := c.outlook.fullIn(usage, c.settings, 0); got != c.want {
 			t.Errorf("%s: full in %v, want %v", name, got, c.want)
 		}
 	}
@@ -60,7 +60,7 @@ func TestEachTopicFillsADiskByItsOwnRateAndAge(t *testing.T) {
 		"a topic keeps more than all": {state.TopicFigures{Bytes: 60 * megabyte, Age: int64(time.Hour)}, time.Minute},
 	} {
 		o := (*outlook)(nil).with(&state.Figures{}).with(&state.Figures{Time: int64(time.Minute), Bytes: 1, Topics: []state.TopicFigures{busy, c.other}})
-		if got := o.fullIn(usage, settings); got != c.want {
+		if got := o.fullIn(usage, settings, 0); got != c.want {
 			t.Errorf("%s: full in %v, want %v", name, got, c.want)
 		}
 	}
@@ -86,5 +86,28 @@ func TestADiskWhoseHistoryIsMostlyIndexIsNotSaidToFillAtItsSize(t *testing.T) {
 	o := (*outlook)(nil).with(at(0, 0)).with(at(time.Minute, 60*megabyte))
 	if got := o.firstFullIn(datadir.Usage{Bundles: 6 * megabyte, Room: 22 * megabyte}, nil, &wire.Settings{RetentionBytes: 32 * megabyte}); got != 0 {
 		t.Errorf("it is full in %v", got)
+	}
+}
+
+func TestADiskIsSaidToFillWhileRetentionIsPausedOrBehind(t *testing.T) {
+	usage, settings := datadir.Usage{Bundles: 400 * megabyte, Room: 600 * megabyte}, &wire.Settings{RetentionBytes: 100 * megabyte, RetentionAge: int64(time.Hour)}
+	for name, c := range map[string]struct {
+		paused  bool
+		backlog func(second int) backlog
+		want    time.Duration
+		told    bool
+	}{
+		"it keeps up":       {false, func(s int) backlog { return backlog{chapters: s % 8, room: -int64(s) * megabyte} }, 0, false},
+		"it is paused":      {true, func(int) backlog { return backlog{} }, 5 * time.Minute, false},
+		"extracts lose":     {false, func(s int) backlog { return backlog{chapters: s, room: -int64(s) * megabyte} }, 10 * time.Minute, true},
+		"extracts catch up": {false, func(s int) backlog { return backlog{chapters: 100 - s, room: int64(s) * megabyte} }, 0, true},
+	} {
+		o := (*outlook)(nil).with(&state.Figures{})
+		for second := range 60 {
+			o = grown(o, time.Second, 2*megabyte, group.Figures{Workers: 1}).retaining(c.paused, c.backlog(second))
+		}
+		if got := o.firstFullIn(usage, nil, settings); got != c.want || (o.problems() != nil) != c.told {
+			t.Errorf("%s: full in %v, want %v, with %v", name, got, c.want, o.problems())
+		}
 	}
 }

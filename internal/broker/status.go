@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/group"
@@ -14,7 +13,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/release"
 	"github.com/tallyway/tallylog/internal/relay"
-	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // Status is the broker's own account of itself.
@@ -61,7 +59,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 	if status.Problem = b.unready(status, health, voting); status.Problem == "" {
 		status.State = wire.BrokerStatus_VOTING
 	}
-	status.Problems = slices.Concat(wire.Problem_HUNG.Listed(b.disks.Hung()), wire.Problem_UNREADY.Listed(status.Problem), b.givenUp.problems())
+	status.Problems = slices.Concat(wire.Problem_HUNG.Listed(b.disks.Hung()), wire.Problem_UNREADY.Listed(status.Problem), b.givenUp.problems(), b.outlook.Load().problems())
 	return status
 }
 
@@ -111,6 +109,12 @@ func (b *Broker) Figures() *state.Figures {
 	f, self := *o.latest, b.cfg.Trust.Cluster().Member(b.cfg.Notary.Member).GetName()
 	f.Groups = slices.DeleteFunc(slices.Clone(f.Groups), func(g group.Figures) bool { return cmp.Or(identity.OwnerOf(g.Name), self) != self })
 	return &f
+}
+
+// noteFigures brings the outlook up to date.
+func (b *Broker) noteFigures(f *state.Figures, c *identity.Cluster) {
+	now := backlog{chapters: b.store.Unextracted(), room: b.store.Bundles.Usage().Room, storeRoom: usageOf(b.stores.Conditions()).Room}
+	b.outlook.Store(b.outlook.Load().with(f).retaining(identity.RetentionPaused(c), now))
 }
 
 // commits returns where the groups stood at the latest figures.
@@ -168,95 +172,4 @@ func (b *Broker) HearsQuorum() bool {
 func (b *Broker) Leads() bool {
 	_, _, leader, voting := b.order.Status()
 	return voting && leader == b.cfg.Notary.Broker
-}
-
-const (
-	// The rate of growth is taken over one to two windows of steady time, and is unknown
-	// for the first minSpan.
-	growthWindow = 5 * time.Minute
-	minSpan      = 10 * time.Second
-	// A disk that would last longer than horizon is not said to be filling.
-	horizon = 365 * 24 * time.Hour
-	// overshoot allows for history being dropped in steps.
-	overshoot = 1.25
-)
-
-// outlook is the latest figures, with two older ones to measure growth by. It is immutable.
-type outlook struct{ oldest, older, latest *state.Figures }
-
-// with returns the outlook after newer figures. It may be called on nil.
-func (o *outlook) with(f *state.Figures) *outlook {
-	switch {
-	case o == nil:
-		return &outlook{f, f, f}
-	case time.Duration(f.Time-o.older.Time) >= growthWindow:
-		return &outlook{o.older, f, f}
-	}
-	return &outlook{o.oldest, o.older, f}
-}
-
-// firstFullIn is fullIn for the broker's own disk, or for its stores' together if that is sooner.
-// Streams leave a full store, so the member takes events until the last has filled.
-func (o *outlook) firstFullIn(own datadir.Usage, stores []*wire.StoreCondition, settings *wire.Settings) time.Duration {
-	var together datadir.Usage
-	for _, s := range stores {
-		if s.State != wire.StoreCondition_UNLISTED && s.State != wire.StoreCondition_UNREACHABLE {
-			together.Room, together.Bundles = together.Room+s.DiskRoom, together.Bundles+s.StoredBytes
-		}
-	}
-	if len(stores) == 0 && own.MissingBlocks == 0 { // so the folder has all that is kept, much of which may be chapters and extracts
-		var kept uint64
-		for _, topic := range o.latest.Topics {
-			kept += topic.Kept
-		}
-		own.Bundles = max(own.Bundles, int64(kept))
-	}
-	first := o.fullIn(own, settings)
-	if theirs := o.fullIn(together, settings); together.Room > 0 && theirs > 0 {
-		return min(cmp.Or(first, theirs), theirs)
-	}
-	return first
-}
-
-// fullIn returns when the disk will refuse bundles at the recent rate, or 0 if it will
-// not. It goes by what is ordered and by the settings: free space alone falls for
-// hours between two steps of retention, on a disk that will never fill.
-func (o *outlook) fullIn(usage datadir.Usage, settings *wire.Settings) time.Duration {
-	span := time.Duration(o.latest.Time - o.oldest.Time)
-	if span < minSpan || o.latest.Bytes == o.oldest.Bytes {
-		return 0
-	}
-	var rate, heldRate, byAge float64
-	before := topicsOf(o.oldest, settings)
-	for _, topic := range topicsOf(o.latest, settings) {
-		if i := slices.IndexFunc(before, func(t state.TopicFigures) bool { return t.ID == topic.ID }); i >= 0 {
-			topic.Bytes -= min(before[i].Bytes, topic.Bytes)
-		}
-		growth := float64(topic.Bytes) / span.Seconds()
-		rate, byAge = rate+growth, byAge+growth*time.Duration(topic.Age).Seconds()
-		holds := func(a *wire.ArchiveStanding) bool { return a.Holds && wire.TopicID(a.Topic) == topic.ID }
-		if slices.ContainsFunc(topic.Groups, stopsRetention) || slices.ContainsFunc(o.latest.Archives, holds) {
-			heldRate += growth
-		}
-	}
-	if kept := min(float64(settings.GetRetentionBytes()), byAge); kept*overshoot <= float64(usage.Bundles+usage.Room) {
-		rate = heldRate
-	}
-	if rate == 0 || float64(usage.Room)/rate > horizon.Seconds() {
-		return 0
-	}
-	return time.Duration(max(float64(usage.Room)/rate, 1)) * time.Second
-}
-
-// topicsOf gives all topics as one if retention keeps them so.
-func topicsOf(f *state.Figures, settings *wire.Settings) []state.TopicFigures {
-	if len(f.Topics) == 0 {
-		return []state.TopicFigures{{ID: 1, Bytes: f.Bytes, Age: settings.GetRetentionAge(), Groups: f.Groups}}
-	}
-	return f.Topics
-}
-
-// stopsRetention counts a group with no workers too, since it will once its events are old.
-func stopsRetention(g group.Figures) bool {
-	return g.Holding || g.Workers == 0 && g.Lag > 0 && identity.OwnerOf(g.Name) == ""
 }

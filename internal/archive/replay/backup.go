@@ -129,6 +129,7 @@ func (files) Create(string, disk.Mode) (disk.File, error) { return nil, fs.ErrPe
 func (files) Rename(_, _ string) error                    { return fs.ErrPermission }
 func (files) Remove(string) error                         { return fs.ErrPermission }
 func (files) SyncDir() error                              { return nil }
+func (files) Overlap() int                                { return 1 }
 func (files) SyncDisk() error                             { return nil }
 func (files) Space() (free, total int64, _ error)         { return 0, 0, nil }
 func (files) Inodes() (free, total int64, _ error)        { return 0, 0, nil }

@@ -134,6 +134,15 @@ func (d *Dir) SyncDir() error {
 	return nil
 }
 
+// Overlap implements FS. It takes only a small part of the limit on open files.
+func (d *Dir) Overlap() int {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return 1
+	}
+	return int(min(max(limit.Cur/64, 1), 32))
+}
+
 // Space implements FS.
 func (d *Dir) Space() (free, total int64, err error) {
 	return d.measure(spaceOf)

@@ -24,6 +24,8 @@ type FS interface {
 	Space() (free, total int64, err error)
 	// Inodes is the same for the number of files. Both are 0 if there is no limit.
 	Inodes() (free, total int64, err error)
+	// Overlap returns how many files are best written at once. A simulated disk says 1, so that its calls keep their order.
+	Overlap() int
 }
 
 // Mode says how a file is read and written.

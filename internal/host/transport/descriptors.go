@@ -32,9 +32,14 @@ func (d Descriptors) kept() int { return min(int(d)/4, 1024) }
 // handshakes is how many are for callers that have yet to show a key.
 func (d Descriptors) handshakes() int { return min(max(int(d)/8, 1), maxHandshakes) }
 
+// ForSpool is how many files a spool may have open.
+func (d Descriptors) ForSpool() int { return min(max(int(d)/16, 2), 2048) }
+
 // forCallers is the number of connections, dialled ones included, from which a caller must take another's place.
-// It allows for the files and visitors of the metrics that have low descriptors.
-func (d Descriptors) forCallers() int { return int(d) - d.kept() - d.handshakes() - d.kept()/4 }
+// It allows for the files, a spool's among them, and visitors of the metrics that have low descriptors.
+func (d Descriptors) forCallers() int {
+	return int(d) - d.kept() - d.handshakes() - max(d.kept()/4, d.ForSpool())
+}
 
 // forDials is the number from which a dial fails, since callers can make a store dial. The rest is for files.
 func (d Descriptors) forDials() int { return d.forCallers() + d.kept()/2 }

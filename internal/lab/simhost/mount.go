@@ -123,6 +123,8 @@ func (m *mount) List() (names []string, err error) {
 
 func (*mount) SyncDisk() error { return errors.ErrUnsupported }
 
+func (m *mount) Overlap() int { return 1 }
+
 func (m *mount) SyncDir() error {
 	return m.change("sync", ".", func(d *Disk) error {
 		if err := d.startSync(); err != nil {

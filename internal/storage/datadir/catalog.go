@@ -159,15 +159,23 @@ func (s *catalog) noteChapter(k key, err error) error {
 }
 
 func (s *catalog) putChapter(summary *chapter.Summary, body ...[]byte) error {
-	k := keyOf(summary)
-	if err := disk.WriteChecked(s.fs, k.name(kindChapter), summary.Bytes, body...); err != nil {
-		return err
+	err := writeChapter(s.fs, summary, body...)
+	if err == nil {
+		s.noteWritten(keyOf(summary))
 	}
+	return err
+}
+
+func writeChapter(folder disk.FS, summary *chapter.Summary, body ...[]byte) error {
+	return disk.WriteChecked(folder, keyOf(summary).name(kindChapter), summary.Bytes, body...)
+}
+
+// noteWritten is for a file that is durable.
+func (s *catalog) noteWritten(k key) {
 	s.locked(func() {
 		s.noteReplaced(k)
 		s.known, s.sound = s.known.with(k), s.sound.with(k)
 	})
-	return nil
 }
 
 // noteReplaced is called, with the lock held, before a file becomes known.

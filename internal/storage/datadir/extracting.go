@@ -88,6 +88,15 @@ func (s *Dir) Supply(found [][]byte) {
 // ExtractWaitsFor returns the height of a chapter that cannot go until it is mended, or 0. It does not block.
 func (s *Dir) ExtractWaitsFor() uint64 { return s.extracting.waitsFor.Load() }
 
+// Unextracted counts the chapters that only their extracts keep from going. It does not block.
+func (s *Dir) Unextracted() int {
+	floors := s.History.extracts.floors.Load()
+	if floors.GetAll() >= floors.GetChapters() {
+		return 0
+	}
+	return s.catalog.present().beyond(s.History.Floor()).upTo(min(floors.GetChapters(), s.Latest().Height)).len()
+}
+
 // CanExtract reports whether the chapter at a height is still here to make extracts from. One that then
 // waits for room leaves no history missing. It does not block.
 func (s *Dir) CanExtract(height uint64) bool {
@@ -235,6 +244,9 @@ func (s *Dir) buildTogether(f *filed, builds []*building) error {
 		if b.failed == nil {
 			b.failed = s.finishExtract(b, records)
 		}
+	}
+	s.putExtracts(slices.DeleteFunc(slices.Clone(builds), func(b *building) bool { return b.failed != nil }))
+	for _, b := range builds {
 		if b.failed == nil {
 			*b = building{seal: b.seal}
 		} else if !IsAbsent(b.failed) && !errors.Is(b.failed, ErrFull) {
@@ -274,11 +286,9 @@ func (s *Dir) finishExtract(b *building, records func() ([]byte, error)) (err er
 		}
 	}
 	if cut := b.summary.CutIn(s.latest().floors); b.summary.HasBelow(cut) {
-		if b.summary, b.body, err = chapter.CutExtract(b.summary, b.body, cut); err != nil {
-			return err
-		}
+		b.summary, b.body, err = chapter.CutExtract(b.summary, b.body, cut)
 	}
-	return s.PutExtract(b.summary, b.body)
+	return err
 }
 
 // bundleToExtract returns the first of some bundles. If the stores must be asked, that is for the next few too.
@@ -346,43 +356,5 @@ func (f *filed) begin(builds []*building) error {
 	for _, b := range builds {
 		b.begin(f.Summary, read[rowsOf(b).Offset-all.Offset:][:rowsOf(b).Length])
 	}
-	return nil
-}
-
-// PutExtract stores an extract that a chapter.Extractor has made.
-func (s *Dir) PutExtract(summary *chapter.Summary, body []byte) error {
-	s.extracting.writing.Lock()
-	defer s.extracting.writing.Unlock()
-	_, hasChapter := s.catalog.present().at(summary.Height)
-	err := s.makeRoom(int64(len(summary.Bytes)+len(body)), hasChapter)
-	if err == nil {
-		x := s.History.extracts
-		x.unchecked[summary.Topic] = x.unchecked[summary.Topic].with(keyOf(summary))
-		x.catalog(summary.Topic).doubtBefore(summary)
-		err = asFull(x.catalog(summary.Topic).putChapter(summary, body))
-	}
-	if errors.Is(err, ErrFull) && !hasChapter {
-		s.extracting.refused[summary.Topic] = max(s.extracting.refused[summary.Topic], summary.Height)
-	}
-	return err
-}
-
-// makeRoom removes released segments. If that is not enough, an extract that lets a chapter go
-// may borrow from the reserve.
-func (s *Dir) makeRoom(size int64, freesChapter bool) error {
-	for !s.reserve.spares(size) {
-		if shed, err := s.Bundles.log.Shed(); err != nil {
-			return err
-		} else if shed {
-			continue
-		}
-		bundles, _ := s.Bundles.log.Bytes()
-		due := s.Bundles.log.BytesThrough(s.History.extracts.floors.Load().GetChapters())
-		if freesChapter && s.reserve.inodesLeft() > checkpointInodes && s.extracting.loan.take(size, s.reserve, bundles, due) {
-			return nil
-		}
-		return ErrFull
-	}
-	s.extracting.loan = loan{}
 	return nil
 }

@@ -3,6 +3,7 @@ package datadir
 import (
 	"cmp"
 	"errors"
+	"math"
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -59,6 +60,7 @@ type space struct {
 	votes             int64 // of the vote log, which lies in the reserve
 	// countsInodes is set if there are only so many, and fewInodes once they are down to their reserve.
 	countsInodes, fewInodes bool
+	files                   int64 // that can be made before that
 }
 
 // usable is the free bytes that new files can take.
@@ -88,7 +90,10 @@ func (r *reserve) measure() (s space, err error) {
 	}
 	free, total, err := r.Inodes()
 	if err == nil {
-		s.countsInodes, s.fewInodes = total > 0, free < min(total/8, maxInodeReserve)
+		kept := min(total/8, maxInodeReserve)
+		if s.countsInodes, s.fewInodes, s.files = total > 0, free < kept, max(free-kept, 0); total == 0 {
+			s.files = math.MaxInt64
+		}
 		s.held, s.votes = r.size.Load()+r.votes.size.Load(), r.voteLog.Load()
 		r.seen.Store(&s)
 	}
@@ -102,6 +107,15 @@ func (r *reserve) lastSeen() space { return *cmp.Or(r.seen.Load(), &space{}) }
 func (r *reserve) spares(size int64) bool {
 	s, err := r.measure()
 	return err == nil && size <= s.room()
+}
+
+// beyond returns the bytes and files that can be taken without touching the reserve.
+func (r *reserve) beyond() (bytes, files int64) {
+	s, err := r.measure()
+	if err != nil {
+		return 0, 0
+	}
+	return s.room(), s.files
 }
 
 // tend sizes the ballast files, given the bytes of the vote log and of bundles.

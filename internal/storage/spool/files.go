@@ -88,6 +88,27 @@ func (s *Spool) hasRoomFor(bytes int64, awaited bool) bool {
 	return true
 }
 
+// hasFileFor reports whether a topic has a file, or may open one. If an owner awaits its bytes, the idlest gives way.
+func (s *Spool) hasFileFor(t *topic, awaited bool) bool {
+	if s.cfg.Files == 0 || len(t.files) > 0 {
+		return true
+	}
+	// One place is left spare, since a file takes a moment to close.
+	if last := s.cfg.Files - 1; s.files-s.closing >= last && (!awaited || !s.loseIdlestFile()) {
+		return false
+	}
+	return s.files < s.cfg.Files
+}
+
+// mayAddFile reports whether a topic's last file has had its share. Where few may be open, they grow larger.
+func (s *Spool) mayAddFile(last *file) bool {
+	size := min(maxFileBytes, s.diskLimit/leastFiles)
+	if s.cfg.Files == 0 {
+		return last.size >= size
+	}
+	return last.size >= max(size, 2*s.diskLimit/int64(s.cfg.Files)) && s.files < s.cfg.Files-1
+}
+
 // loseIdlestFile makes room for what owners need next. A group that has stopped, or a few lanes, would otherwise keep every file.
 func (s *Spool) loseIdlestFile() bool {
 	var idlest *file
@@ -121,13 +142,13 @@ func (s *Spool) closeEmpty(t *topic) {
 		if f.live > 0 || f.writing {
 			return false
 		}
-		s.diskBytes -= f.size
+		s.diskBytes, s.closing = s.diskBytes-f.size, s.closing+1
 		s.cfg.Loop.Go(func() {
 			if f.File != nil {
 				_ = errors.Join(disk.Shrink(f), f.Close()) // nothing of it is wanted
 			}
 			s.cfg.Folder.spooled.Add(-f.size)
-		}, func() {})
+		}, func() { s.files, s.closing = s.files-1, s.closing-1 })
 		return true
 	})
 }
@@ -152,7 +173,7 @@ func (s *Spool) spill() {
 			if c.data == nil {
 				continue
 			}
-			if s.hasRoomFor(disk.RoundUp(size+int64(c.size)), in == &t.awaited) {
+			if s.hasRoomFor(disk.RoundUp(size+int64(c.size)), in == &t.awaited) && s.hasFileFor(t, in == &t.awaited) {
 				c.sealed, batch, size = true, append(batch, c), size+int64(c.size)
 				continue
 			}
@@ -170,8 +191,8 @@ func (s *Spool) spill() {
 }
 
 func (s *Spool) write(t *topic, batch []*chunk, size int64) {
-	if n := len(t.files); n == 0 || t.files[n-1].size >= min(maxFileBytes, s.diskLimit/leastFiles) {
-		t.files = append(t.files, &file{})
+	if n := len(t.files); n == 0 || s.mayAddFile(t.files[n-1]) {
+		t.files, s.files = append(t.files, &file{}), s.files+1
 	}
 	if int64(len(s.buffer)) < size {
 		s.buffer = disk.Buffer(max(size, writeBytes+maxChunk))

@@ -41,6 +41,8 @@ type Config struct {
 	Memory int64
 	// Folder, if set, takes what does not fit in memory.
 	Folder *Folder
+	// Files, unless it is 0, bounds those that are open.
+	Files int
 	// Room returns the bytes of the disk that nothing else has a claim on, with those of the spool's files. It must not block.
 	Room func() int64
 	// SentBelow, if set, returns the offset below which a lane's late owners have been sent all, or 0 if it has none here.
@@ -56,6 +58,7 @@ type Spool struct {
 	shelves int // that have chunks, or had at the last Need
 
 	diskBytes, diskLimit int64
+	files, closing       int    // the first counts the second too
 	buffer               []byte // for the write that is under way
 	writing              bool
 	warned               time.Time
