@@ -76,7 +76,7 @@ func (c fetching) fill(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchR
 		return 0
 	}
 	defer c.fetches.begin(lanes)()
-	var hurriedOver <-chan time.Time
+	var hurriedOver, holdOver <-chan time.Time
 	for over := false; ; {
 		stocks, failure, hurried := c.gather(lanes)
 		if failed = failed || failure; len(stocks) > 0 && (over || failed || suffice(stocks, min(int(q.MinBytes), limit))) {
@@ -95,9 +95,15 @@ func (c fetching) fill(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchR
 		case hurried && hurriedOver == nil:
 			hurriedOver = time.After(hurriedWait - time.Since(came))
 		}
+		for i := 0; holdOver == nil && i < len(stocks); i++ {
+			if hold := stocks[i].claim.Hold; hold < wait {
+				holdOver = time.After(hold)
+			}
+		}
 		select {
 		case <-c.fetches.woken:
 			continue
+		case <-holdOver:
 		case <-hurriedOver:
 		case <-waiting.Done():
 		}

@@ -71,9 +71,9 @@ func (c fetching) gather(lanes []wanted) (stocks []stock, failure, hurried bool)
 
 // suffice reports whether some stocks have as many bytes as a fetch waits for, or as much as waiting could give it.
 func suffice(stocks []stock, bytes int) bool {
-	count := map[*topic]int{}
+	count := map[string]int{} // by group
 	for _, s := range stocks {
-		if count[s.topic] += len(s.events); s.full || count[s.topic] >= s.claim.Portion {
+		if count[s.claim.Group] += len(s.events); s.full || count[s.claim.Group] >= s.claim.Portion {
 			return true
 		}
 		for i := range s.events {
@@ -121,7 +121,7 @@ func (c fetching) serve(stocks []stock, limit int) (served int) {
 // deal returns how many events each stock may give. What one cannot use of an even share goes to the others.
 // Those past the count of lanes that their consumer may have give none.
 func deal(stocks []stock) []int {
-	shares, dealt := make([]int, len(stocks)), map[*topic]int{}
+	shares, dealt := make([]int, len(stocks)), map[string]int{}
 	for i := 0; i < len(stocks); i++ {
 		if i >= stocks[i].claim.Lanes {
 			stocks = stocks[:i]
@@ -132,9 +132,9 @@ func deal(stocks []stock) []int {
 		among := hungry
 		hungry = 0
 		for i, s := range stocks {
-			if left, wants := s.claim.Portion-dealt[s.topic], len(s.events)-shares[i]; left > 0 && wants > 0 {
-				more := min(wants, (left-1)/max(among, 1)+1)
-				shares[i], dealt[s.topic], among = shares[i]+more, dealt[s.topic]+more, among-1
+			if left, wants := s.claim.Portion-dealt[s.claim.Group], len(s.events)-shares[i]; left > 0 && wants > 0 {
+				more := min(wants, left, max((left-1)/max(among, 1)+1, s.claim.Share))
+				shares[i], dealt[s.claim.Group], among = shares[i]+more, dealt[s.claim.Group]+more, among-1
 				if more < wants {
 					hungry++
 				}

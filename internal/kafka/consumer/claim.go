@@ -41,8 +41,11 @@ type Claim struct {
 	Group string
 	// Left is how many events from the offset on all who may take the lane for their own may be given.
 	Left uint64
-	// Portion is how many of the topic's records its owners may have in a whole answer, and Lanes of how many lanes.
-	Portion, Lanes int
+	// Portion is how many records its owners may have in a whole answer, and Lanes of how many lanes.
+	// Share is the least of that portion to give a lane.
+	Portion, Lanes, Share int
+	// Hold is how long its events may wait for more to come, since the group holds their age against the owners.
+	Hold time.Duration
 
 	lane   int32
 	offset uint64
@@ -51,7 +54,7 @@ type Claim struct {
 
 // Claim judges a fetch, and has wake told when its events or its standing may have changed.
 func (all Alike) Claim(lane int32, offset uint64, wake chan<- struct{}) Claim {
-	claim := Claim{Left: math.MaxUint64, Portion: math.MaxInt, Lanes: math.MaxInt, lane: lane, offset: offset}
+	claim := Claim{Left: math.MaxUint64, Portion: math.MaxInt, Lanes: math.MaxInt, Hold: math.MaxInt64, lane: lane, offset: offset}
 	for _, c := range all {
 		c.mu.Lock()
 		strand := c.strand(lane)
@@ -94,8 +97,9 @@ func (claim *Claim) add(c ofTopic, l *tallylog.HeldLane) {
 	claim.owners, claim.Epochs = append(claim.owners, c), claim.Epochs+l.Epoch
 	uncommitted := claim.offset >= l.Committed()
 	if uncommitted { // no commit would show how fast it goes over the others
-		claim.Portion = min(claim.Portion, (c.portion.most-1)/len(c.Topics)+1)
-		claim.Lanes = min(claim.Lanes, c.portion.lanes())
+		claim.Portion = min(claim.Portion, c.portion.most)
+		claim.Hold = min(claim.Hold, c.portion.turn/2)
+		claim.Lanes, claim.Share = min(claim.Lanes, c.portion.lanes()), c.portion.share()
 	}
 	claim.Group, claim.Uncommitted, claim.Behind = c.GroupName, claim.Uncommitted || uncommitted, claim.Behind || !uncommitted
 	switch start := l.Start(); {

@@ -24,6 +24,9 @@ const (
 // What a consumer commits shows only the least that it can do, since it may have had no more. That raises the portion.
 // The same records over just the time for which it awaited nothing show the most that it can do, and that lowers it.
 // Commits can be seconds apart, so what it fetches raises the portion too, a little way.
+//
+// Fewer records save nothing of what a program spends on each poll whatever its size, so that time is not counted. To
+// learn it, the portion never rests while it binds: it doubles until the records take over a turn, and is then cut.
 type portion struct {
 	turn time.Duration
 	most int
@@ -31,6 +34,10 @@ type portion struct {
 	// It has handled so many records since a time, which is zero until its first answer.
 	handled uint64
 	since   time.Time
+	answers int
+	// fixed is what an answer of no records would take it, going by known and the last of another size before that.
+	fixed time.Duration
+	known cost
 	// For so much of that time it has awaited a commit, and either that or records.
 	committing, waiting stopwatch
 
@@ -42,6 +49,53 @@ type portion struct {
 	// singly says that its last commit named one lane, and each is how long one takes, less what it overlaps.
 	singly bool
 	each   measure.Average[time.Duration]
+}
+
+// cost is the time that a consumer took over an answer of some size.
+type cost struct {
+	records float64
+	took    time.Duration
+}
+
+// learn draws a line through two costs, if their sizes differ enough to tell.
+func (p *portion) learn(c cost) {
+	small, large := p.known, c
+	if small.records > large.records {
+		small, large = large, small
+	}
+	if large.records < 1.3*small.records {
+		return
+	}
+	if p.known = c; small.records > 0 {
+		each := float64(large.took-small.took) / (large.records - small.records)
+		p.fixed = max(min(small.took-time.Duration(each*small.records), small.took, large.took), 0)
+	}
+}
+
+// resize takes the mean answer of a turn or more, and how long that took at most.
+func (p *portion) resize(c cost, atMost time.Duration) {
+	p.learn(c)
+	patience := TurnsInPatience * p.turn
+	allowed := max(min(p.turn, (patience-p.fixed)/3), p.turn/8) // so that a doubled answer still ends in time
+	switch {
+	case c.took-p.fixed > allowed:
+		part := min(float64(allowed)/float64(c.took-p.fixed), 2.0/3)
+		if c.took < patience { // it can afford to find out first whether fewer are any quicker
+			part = max(part, 0.5)
+		}
+		p.most = min(p.most, max(int(c.records*part), 1))
+	case atMost-p.fixed <= allowed:
+		p.most = max(p.most, int(min(2*c.records, math.MaxInt32)))
+	}
+}
+
+// share is the least that an answer gives of a lane, if that has so many. A slow program may pay
+// for each lane in a poll, and with one record of each it would seem to pay for each record.
+func (p *portion) share() int {
+	if p.known.took < p.turn/2 {
+		return 0
+	}
+	return min(p.most/firstPortion, int(math.Sqrt(float64(p.most)))/2)
 }
 
 // lanes is how many one answer may have records of. A client that commits each by itself, and waits, pays a block for a
@@ -71,12 +125,12 @@ func (s *stopwatch) add(now time.Time, running int) time.Duration {
 func (p *portion) restart(now time.Time) {
 	p.committing.add(now, 0)
 	p.waiting.add(now, 0)
-	p.handled, p.since, p.committing.total, p.waiting.total = 0, now, 0, 0
+	p.handled, p.answers, p.since, p.committing.total, p.waiting.total = 0, 0, now, 0, 0
 }
 
 // answer takes one with so many records.
 func (p *portion) answer(now time.Time, count int) {
-	if p.since.IsZero() {
+	if p.answers++; p.since.IsZero() {
 		p.restart(now)
 	}
 	if p.done += p.last[0]; now.Sub(p.doneSince) > p.turn {
@@ -92,14 +146,12 @@ func (p *portion) commit(now time.Time, handled uint64) {
 	}
 	p.handled += handled
 	took := now.Sub(p.since)
-	inATurn := func(of time.Duration) int {
-		return int(min(math.Ceil(float64(p.handled)*float64(p.turn)/float64(max(of, 1))), math.MaxInt32))
-	}
+	atMost := took - p.committing.add(now, 0)
 	// A program may work on while it commits, so it gets at most twice what it has handled.
-	p.most = max(p.most, inATurn(max(took-p.committing.add(now, 0), p.turn/2)))
+	p.most = max(p.most, int(min(math.Ceil(float64(p.handled)*float64(p.turn)/float64(max(atMost, p.turn/2))), math.MaxInt32)))
 	if took >= p.turn {
-		if p.handled > 0 {
-			p.most = min(p.most, inATurn(took-p.waiting.add(now, 0)))
+		if answers := time.Duration(max(p.answers, 1)); p.handled > 0 {
+			p.resize(cost{float64(p.handled) / float64(answers), (took - p.waiting.add(now, 0)) / answers}, atMost/answers)
 		}
 		p.restart(now)
 	}
