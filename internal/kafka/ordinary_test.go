@@ -388,7 +388,6 @@ func TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord(t *testing.T) {
 				}
 				wantCode(t, ask[*kmsg.OffsetCommitResponse](member.wire, commit).Topics[0].Partitions[0].ErrorCode, nil)
 			}
-			t.Log(time.Since(began), sizes)
 		})
 	}
 }

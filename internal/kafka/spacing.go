@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/kafka/appender"
 )
 
 const (
-	// clientWindow is the most requests that an idempotent Kafka producer has in flight.
-	clientWindow = 5
+	clientWindow = appender.ClientWindow
 	maxSpacing   = 40 * time.Millisecond
 )
 

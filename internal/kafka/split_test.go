@@ -94,6 +94,19 @@ func TestANewPartitionWaitsForTheClientsBacklogInTheOld(t *testing.T) {
 	})
 }
 
+func TestANewPartitionWaitsForAClientOfASlowClusterToComeBackToTheOld(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 2}, quietly, func(r *rig) { r.distance = 300 * time.Millisecond })
+		r.propose(tallylog.SplitTopic(topic, 4))
+		w, key := r.dial("p"), keyIn(2, 4)
+		wantOffset(t, w.produce(7, 0, 0, keyIn(0, 4)+"a"), 0)
+		wantOffset(t, w.produce(7, 0, 1, key+"b"), -1)
+		wantCode(t, w.produce(7, 2, 0, key+"d").ErrorCode, kerr.NotEnoughReplicas)
+		wantOffset(t, w.produce(7, 0, 2, key+"c"), -1)
+		wantOffset(t, w.insist(produceRequest(7, 2, 0, key+"d")), 2)
+	})
+}
+
 func TestAGatewayThatHidesASplitTakesNoReaders(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 2}, func(r *rig) { r.config.Partitions = map[string]int{topic: 2} })

@@ -6,7 +6,7 @@ Programs with ordinary settings repeated thousands of records, or could exhaust 
 
 Java's client handles up to 500 records between polls, and only then commits or heeds a rebalance. At 30 ms each that is 15 s, which is past the handoff deadline. The old rule made answers smaller only after a commit had come too late, and it then grew them without limit.
 
-That rule is replaced by a *portion* (`consumer/portion.go`). An answer holds what the consumer commits in a fifth of the time that its group waits, and 16 records at first.
+That rule is replaced by a *portion* (`consumer/portion.go`). An answer holds what the consumer commits in a fifth of the time that its group waits, and 16 records at first. It [was later mended](../bugs/kafka/portions-starved-programs.md) for programs with a fixed cost.
 
 | Three listeners, and 3,000 payments | Calls before | Calls after |
 |---|---|---|

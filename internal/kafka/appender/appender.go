@@ -134,6 +134,7 @@ func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wa
 		}
 	}
 	var waits []func()
+	began := time.Now()
 	if len(numbered) > 0 {
 		if c.port == nil {
 			c.port = c.appender.newPort()
@@ -150,6 +151,7 @@ func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wa
 		for _, wait := range waits {
 			wait()
 		}
+		c.moves.trip.Store(int64(time.Since(began)))
 		var denied []*Run
 		for i, r := range numbered {
 			if r.denied() && len(events[i]) == 0 {
@@ -239,7 +241,7 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 	moving := c.moves.moving
 	for _, r := range ready {
 		if r.Err = cmp.Or(r.Err, err); r.Err == nil && r.Numbered() {
-			r.Err = c.moves.admit(r, config, time.Now())
+			r.Err = c.moves.admit(r, len(runs), config, time.Now())
 		}
 		r.pack(p)
 	}

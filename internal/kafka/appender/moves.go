@@ -3,6 +3,7 @@ package appender
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -25,10 +26,12 @@ var (
 
 const (
 	// A run of fullRun bytes may have left others in its client's queue, and a client with a backlog can take
-	// backlogWait to come back to a partition. After a smaller run, the next is at most lingering.
+	// backlogWait to come back to a partition. After a smaller run, the next is at most lingering, or waiting for its turn.
 	fullRun     = 4 << 10
 	backlogWait = 30 * time.Second
 	lingerWait  = 250 * time.Millisecond
+	// ClientWindow is the most requests that an idempotent producer has in flight.
+	ClientWindow = 5
 )
 
 // moves is what one connection's runs have shown of its client's queues.
@@ -38,6 +41,15 @@ type moves struct {
 	unmoved map[lane.ID]uint64
 	runs    uint64 // admitted so far
 	moving  uint64 // those among them in which a record moved
+	// trip is how long the last request took, in nanoseconds. Only this is safe for concurrent use.
+	trip atomic.Int64
+}
+
+// turnWait allows a client some rounds of its partitions, if each of its requests has so many.
+func (m *moves) turnWait(inRequest int) time.Duration {
+	const rounds = 3
+	trips := 1 + (len(m.unmoved)+len(m.to))/(ClientWindow*inRequest)
+	return min(lingerWait+time.Duration(m.trip.Load())*time.Duration(rounds*trips), backlogWait)
 }
 
 // move is the last run that had a record moved to some lane.
@@ -59,7 +71,7 @@ func newMoves() *moves {
 }
 
 // admit notes a numbered run's moves, unless the run must be put off.
-func (m *moves) admit(r *Run, topic *wire.Topic, now time.Time) error {
+func (m *moves) admit(r *Run, inRequest int, topic *wire.Topic, now time.Time) error {
 	if lane.CountOf(topic) == 0 {
 		return nil
 	}
@@ -76,7 +88,7 @@ func (m *moves) admit(r *Run, topic *wire.Topic, now time.Time) error {
 		return errStillMoving
 	}
 	m.runs++
-	this, size, moved := move{from: own, run: m.runs, until: now.Add(lingerWait)}, 0, map[lane.ID]bool{}
+	this, size, moved := move{from: own, run: m.runs, until: now.Add(m.turnWait(inRequest))}, 0, map[lane.ID]bool{}
 	for _, e := range r.Events {
 		if e.Place(topic); e.Lane != own {
 			moved[e.Lane] = true
