@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/wait"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // commitPoll is how often AwaitCommitted looks at its group.
@@ -62,11 +63,11 @@ func CutNow(ctx context.Context, c *Client, topics ...string) ([]Cut, error) {
 	return cuts, nil
 }
 
-// AwaitCommitted returns once a group has committed every event before a cut. It fails if the group is deleted meanwhile.
+// AwaitCommitted returns once a group has committed every event before a cut. It waits through outages, and fails if the group is deleted meanwhile.
 func (c *Client) AwaitCommitted(ctx context.Context, group string, cut Cut) error {
 	var first *GroupInfo
 	for {
-		info, err := c.DescribeGroup(ctx, group)
+		info, err := blocking.ThroughOutages(ctx, func() (*GroupInfo, error) { return c.DescribeGroup(ctx, group) })
 		if err != nil {
 			return err
 		}

@@ -59,6 +59,9 @@ func (a *Archiver) PutBackup(ctx context.Context, path string) (err error) {
 }
 
 func (u *upload) run(ctx context.Context) error {
+	if err := u.checkErases(ctx, BackupFolder); err != nil {
+		return err
+	}
 	chain, err := u.Source.Chain(ctx)
 	for u.backups = backupsIn(u.Bucket, chain); err == nil; {
 		if err = u.attempt(ctx); !errors.Is(err, errOvertaken) {

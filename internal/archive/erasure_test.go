@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/archive/bucket"
 )
 
 func TestAnAgeIsRefusedInABucketThatKeepsOldVersionsUnlessThoseAreWanted(t *testing.T) {
@@ -44,5 +46,39 @@ func TestARunningArchiverWaitsWhileItsBucketKeepsOldVersions(t *testing.T) {
 				c.Errorf("with versions kept (%v), it works: %[1]v", versioned)
 			}
 		}
+	})
+}
+
+// onlyTopicsErased is a versioned bucket whose lifecycle rules leave out the backup.
+type onlyTopicsErased struct{ *memory }
+
+func (onlyTopicsErased) CheckErases(_ context.Context, folder, _ string) (int, error) {
+	if folder == BackupFolder {
+		return 0, bucket.ErrKeepsVersions
+	}
+	return 30, nil
+}
+
+func TestAnAgeIsRefusedWhereOldBackupsWouldKeepItsEvents(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(1)
+		c.config.ArchiveAge = int64(time.Hour)
+		b := onlyTopicsErased{newMemory()}
+		a := c.archiver(b, 0)
+		examine := func() (int, error) {
+			folders, err := Folders(c.Context(), b, a.Source.Trust().Cluster(), 0)
+			must(c, err)
+			return CheckErases(c.Context(), b, a.Source.Trust().Cluster(), folders...)
+		}
+		must(c, a.Run(c.Context()))
+		if days, err := examine(); days != 30 || err != nil {
+			c.Errorf("with no backup, old versions stay for %d days: %v", days, err)
+		}
+		a.BacksUp = true
+		wantError(c, a.Run(c.Context()), "would erase nothing")
+		wantError(c, (&upload{Archiver: a}).run(c.Context()), "would erase nothing")
+		b.objects[BackupFolder+"/"+recentList] = []byte("an earlier release's")
+		_, err := examine()
+		wantError(c, err, "would erase nothing")
 	})
 }

@@ -111,11 +111,11 @@ func (m *memory) Folders(context.Context) (folders []string, _ error) {
 	return union(folders), nil
 }
 
-func (m *memory) CheckErases(context.Context, string, string) error {
+func (m *memory) CheckErases(context.Context, string, string) (int, error) {
 	if m.versioned.Load() {
-		return bucket.ErrKeepsVersions
+		return 0, bucket.ErrKeepsVersions
 	}
-	return nil
+	return 0, nil
 }
 
 func (m *memory) Sync(context.Context) error {

@@ -60,6 +60,8 @@ type Archiver struct {
 	Patience time.Duration
 	// KeepOldVersions accepts a bucket in which archive_age only hides steps.
 	KeepOldVersions bool
+	// BacksUp says that PutBackup will be called, so that Run refuses a bucket that would keep old backups.
+	BacksUp bool
 	// Progress is called after each round of a topic's, from any goroutine.
 	Progress func(Progress)
 	Log      *slog.Logger
@@ -91,7 +93,11 @@ func (a *Archiver) Run(ctx context.Context) error {
 	err := a.persist(ctx, "the list of topics", func() (outcome, error) {
 		names, err := a.topics(ctx, len(started) == 0)
 		if err == nil && len(started) == 0 {
-			if err := a.checkErases(ctx, names...); errors.Is(err, bucket.ErrKeepsVersions) { // the keepers meet any other
+			folders := names
+			if a.BacksUp {
+				folders = append(slices.Clip(names), BackupFolder)
+			}
+			if err := a.checkErases(ctx, folders...); errors.Is(err, bucket.ErrKeepsVersions) { // the keepers meet any other
 				refusal = err
 				return finished, nil
 			}

@@ -27,6 +27,17 @@ func Cause(err error) string {
 // ErrUnanswered marks what Unasked returns, whose cause is only text.
 var ErrUnanswered = errors.New("the cluster did not answer")
 
+// timedOut says what stood in the way of a call whose time ran out.
+type timedOut string
+
+func (e timedOut) Error() string { return string(e) }
+
+// Unanswered reports whether a read failed only for want of an answer, so that it may succeed later.
+func Unanswered(err error) bool {
+	_, late := errors.AsType[timedOut](err)
+	return (late || errors.Is(err, ErrUnknown) || errors.Is(err, ErrUnanswered)) && !errors.Is(err, ErrClosed)
+}
+
 // Unasked is for a failed read before a write: whatever became of it, nothing was written.
 func Unasked(err error) error {
 	if errors.Is(err, ErrUnknown) {

@@ -46,7 +46,8 @@ type Bucket interface {
 	Folders(ctx context.Context) ([]string, error)
 	// CheckErases fails with ErrKeepsVersions if the bucket may for ever keep what is deleted from a folder. The witness is an object
 	// in it that is written often, whose version speaks for a bucket that will not show its settings. Without either, it gives ErrUntold.
-	CheckErases(ctx context.Context, folder, witness string) error
+	// It returns the days for which the bucket's rules keep that.
+	CheckErases(ctx context.Context, folder, witness string) (days int, _ error)
 	// Sync makes durable the objects that no Put has: those of a writer that was killed, or of a folder that was moved.
 	Sync(ctx context.Context) error
 }

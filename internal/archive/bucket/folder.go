@@ -134,7 +134,7 @@ func (f folder) Folders(ctx context.Context) (names []string, _ error) {
 	return names, err
 }
 
-func (folder) CheckErases(context.Context, string, string) error { return nil }
+func (folder) CheckErases(context.Context, string, string) (int, error) { return 0, nil }
 
 func (f folder) Sync(ctx context.Context) error {
 	return f.at(ctx, ".", func(path string) error {

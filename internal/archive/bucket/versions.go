@@ -1,20 +1,20 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path"
-	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/lifecycle"
 )
 
-func (b *s3) CheckErases(ctx context.Context, folder, witness string) error {
+func (b *s3) CheckErases(ctx context.Context, folder, witness string) (days int, _ error) {
 	if versioned, err := b.isVersioned(ctx, path.Join(folder, witness)); err != nil || !versioned {
-		return err
+		return 0, err
 	}
 	var rules []lifecycle.Rule
 	err := b.retry(ctx, folder, func(ctx context.Context, _ string, _ *watchdog) error {
@@ -27,13 +27,18 @@ func (b *s3) CheckErases(ctx context.Context, folder, witness string) error {
 		return err
 	})
 	prefix := path.Join(b.prefix, folder) + "/"
+	for _, r := range rules {
+		if after := int(r.NoncurrentVersionExpiration.NoncurrentDays); removesOldVersions(r, prefix) {
+			days = min(cmp.Or(days, after), after)
+		}
+	}
 	switch {
 	case isUntold(err):
-		return fmt.Errorf("%w, and will not show this key its lifecycle rules, which takes s3:GetLifecycleConfiguration", ErrKeepsVersions)
-	case err == nil && !slices.ContainsFunc(rules, func(r lifecycle.Rule) bool { return removesOldVersions(r, prefix) }):
-		return fmt.Errorf("%w, and no lifecycle rule removes all noncurrent versions under %s", ErrKeepsVersions, prefix)
+		return 0, fmt.Errorf("%w, and will not show this key its lifecycle rules, which takes s3:GetLifecycleConfiguration", ErrKeepsVersions)
+	case err == nil && days == 0:
+		return 0, fmt.Errorf("%w, and no lifecycle rule removes all noncurrent versions under %s", ErrKeepsVersions, prefix)
 	}
-	return err
+	return days, err
 }
 
 // isVersioned also holds if versioning is suspended, since the versions from before that stay.

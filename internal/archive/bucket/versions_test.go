@@ -53,7 +53,11 @@ func TestAVersionedBucketErasesOnlyByARuleForAllOfAFoldersOldVersions(t *testing
 				w.Header().Set("X-Amz-Version-Id", c.version)
 			}
 		})
-		if err := b.CheckErases(t.Context(), "payments", "head"); c.erases && err != nil || !c.erases && !errors.Is(err, bucket.ErrKeepsVersions) {
+		days, err := b.CheckErases(t.Context(), "payments", "head")
+		if (days == 7) != (c.erases && c.versioning == "Enabled") {
+			t.Errorf("%s: old versions stay for %d days", name, days)
+		}
+		if c.erases && err != nil || !c.erases && !errors.Is(err, bucket.ErrKeepsVersions) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -68,7 +72,7 @@ func TestABucketThatHidesItsVersioningAndHasNoWitnessDoesNotPass(t *testing.T) {
 		w.WriteHeader(status)
 		_, _ = fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
 	})
-	if err := b.CheckErases(t.Context(), "payments", "head"); !errors.Is(err, bucket.ErrUntold) {
+	if _, err := b.CheckErases(t.Context(), "payments", "head"); !errors.Is(err, bucket.ErrUntold) {
 		t.Errorf("it gives %v", err)
 	}
 }

@@ -12,7 +12,7 @@ const maxSkew = time.Second
 // MiddleClock takes how far each broker that answered is ahead. With a quorum of answers
 // the result lies between two honest clocks; with fewer it is taken to be 0.
 func MiddleClock(ahead []time.Duration, needed int) time.Duration {
-	if len(ahead) < needed {
+	if len(ahead) < max(needed, 1) {
 		return 0
 	}
 	return quorum.Median(ahead)

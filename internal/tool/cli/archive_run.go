@@ -69,7 +69,7 @@ It logs each failure, and tries again. The certificate needs the role archiver o
 			gc.HugePages()
 			// Left alone, the collector would let the heap grow to twice the steps in hand.
 			debug.SetMemoryLimit(min(archiver.Memory+archiver.Memory/4+128<<20, debug.SetMemoryLimit(-1)))
-			return flags.run(ctx, a, blocking.Of(c), archiver)
+			return blocking.UntilOutdated(ctx, blocking.Of(c), func(ctx context.Context) error { return flags.run(ctx, a, blocking.Of(c), archiver) })
 		}),
 	}
 	requiredFlag(cmd, &flags.url, "to", "the archive's `URL`: a folder or s3://BUCKET/PREFIX")
@@ -100,6 +100,7 @@ func (f *archiveRunFlags) archiver(conn *blocking.Conn) (*archive.Archiver, erro
 	a := &archive.Archiver{Credential: conn.Core.Credential, Overdue: archiveOverdue, KeepOldVersions: f.keepOldVersions, Log: slog.Default(), Keys: func() archive.Keys {
 		return archive.Keys{Member: conn.Core.Credential.Member, Held: conn.Profile.ReadingKeys()}
 	}}
+	a.BacksUp = f.backup
 	if _, err := fmt.Sscanf(f.part+"\n", "%d/%d\n", &a.Part, &a.Parts); err != nil || a.Part < 1 || a.Part > a.Parts || a.Parts > maxParts {
 		return nil, fmt.Errorf("--part must be K/N, with K from 1 to N and N at most %d, not %q", maxParts, f.part)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/host/web"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/tool/console"
 )
 
@@ -44,7 +45,7 @@ behind a proxy on this machine that checks who asks.`,
 			if err := a.ready(url, url); err != nil {
 				return err
 			}
-			return serveConsole(ctx, console.New(c), listener, hosts, anyUser)
+			return blocking.UntilOutdated(ctx, blocking.Of(c), func(ctx context.Context) error { return serveConsole(ctx, console.New(c), listener, hosts, anyUser) })
 		}),
 	}
 	cmd.Flags().StringVar(&address, "listen", "127.0.0.1:7390", "the `HOST:PORT` to serve on, which must be on loopback")

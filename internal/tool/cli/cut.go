@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // awaitCut sleeps until a time that is to come, so that --timeout bounds only the cluster's answer.
@@ -65,7 +67,12 @@ func (a *app) groupWait() *cobra.Command {
 		Args:    arguments(1), ValidArgsFunction: groups.complete(a),
 	}
 	cmd.RunE = a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
-		cuts, err := a.cutsFor(ctx, c, args[0], until.Time)
+		find := func() ([]tallylog.Cut, error) { return a.cutsFor(ctx, c, args[0], until.Time) }
+		cuts, err := find()
+		if client.Unanswered(err) && !cmd.Flags().Changed("timeout") {
+			note("The cluster does not answer, and this waits until it does: try tallylog status.")
+			cuts, err = blocking.ThroughOutages(ctx, find)
+		}
 		if err != nil {
 			return unwritten(err)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog/internal/archive"
@@ -40,8 +41,11 @@ func (f *archiveCheck) examine(ctx context.Context, conn *blocking.Conn) ([]chec
 		c.Found = "it may keep old versions, as you have said"
 		return []checkup{c.passes(true, "")}, nil
 	}
-	if err = checkErases(ctx, conn, b); err != nil {
+	days, err := checkErases(ctx, conn, b)
+	if err != nil {
 		c.Found = err.Error()
+	} else if days > 0 {
+		c.Found = "its lifecycle rules keep old versions for up to " + english.Plural(days, "day", "") + " past an archive_age"
 	}
 	if errors.Is(err, bucket.ErrKeepsVersions) {
 		return []checkup{c.passes(false, "until then, an archiver refuses it")}, nil
@@ -51,13 +55,13 @@ func (f *archiveCheck) examine(ctx context.Context, conn *blocking.Conn) ([]chec
 	return []checkup{c.passes(err == nil, "see that a quorum and the bucket answer")}, nil
 }
 
-func checkErases(ctx context.Context, conn *blocking.Conn, b bucket.Bucket) error {
+func checkErases(ctx context.Context, conn *blocking.Conn, b bucket.Bucket) (days int, _ error) {
 	if _, err := conn.Describe(ctx); err != nil {
-		return err
+		return 0, err
 	}
-	names, err := archive.Topics(ctx, b, conn.Cluster(), conn.Core.Credential.Member, true)
+	names, err := archive.Folders(ctx, b, conn.Cluster(), conn.Core.Credential.Member)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	return archive.CheckErases(ctx, b, conn.Cluster(), names...)
 }

@@ -138,7 +138,7 @@ func newGroupView(info *tallylog.GroupInfo) groupView {
 			l.Moving, l.Trouble, (*positionView)(l.WaitsFor), l.Paused, l.PauseAskedBy, l.PausedByVote, l.Finished, l.Topic,
 		}
 		if owner := workers[l.Owner]; owner != nil {
-			lane.Owner = &owner.ID
+			lane.Owner = new(owner.ID)
 			if owner.add(lane.lagView); l.Topic == info.Lanes[0].Topic {
 				owner.Lanes++
 			}

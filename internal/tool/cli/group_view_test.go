@@ -22,3 +22,14 @@ func TestOnlyAGroupThatGainsOnABacklogHasATimeLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestLateLanesKeepTheirOwners(t *testing.T) {
+	info := &tallylog.GroupInfo{
+		Lanes:   []tallylog.GroupLane{{Owner: 1}, {Lane: 1, Owner: 2, End: 1, Lag: time.Minute}, {Lane: 2, Owner: 3, End: 1, Lag: time.Minute}},
+		Workers: []tallylog.GroupWorker{{ID: 1}, {ID: 2}, {ID: 3}},
+	}
+	v := newGroupView(info)
+	if v.keepLate(info, time.Second); len(v.Lanes) != 2 || *v.Lanes[0].Owner != 2 || *v.Lanes[1].Owner != 3 {
+		t.Errorf("the owners are %d and %d", *v.Lanes[0].Owner, *v.Lanes[1].Owner)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/kafka"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/server/monitor"
 )
@@ -60,7 +61,7 @@ acts under its user's profile. It prints a line that starts with "ready".`,
 			}
 			defer func() { _ = listener.Close() }()
 			config.Clients, config.Timeout, config.Log = clients, a.timeout, a.logger()
-			return a.serveKafka(ctx, config, listener, metrics)
+			return blocking.UntilOutdated(ctx, blocking.Of(clients.Any()), func(ctx context.Context) error { return a.serveKafka(ctx, config, listener, metrics) })
 		}),
 	}
 	requiredFlag(cmd, &address, "listen", "the `HOST:PORT` to listen at")

@@ -55,9 +55,10 @@ type lane struct {
 	PausedByVote bool           `json:"paused_by_vote,omitempty"`
 	Finished     bool           `json:"finished,omitempty"`
 	WaitsFor     *position      `json:"waits_for,omitempty"`
-	// WaitedWith is an earlier owner that was seen to be late while it held the oldest event.
-	WaitedWith uint64 `json:"waited_with,omitempty"`
-	// Own is the part of Oldest that its present owner answers for.
+	// TakenFrom is an earlier owner that the cluster took the lane from while its oldest event waited, and TakenFor the cause.
+	TakenFrom uint64         `json:"taken_from,omitempty"`
+	TakenFor  tallylog.Cause `json:"taken_for,omitempty"`
+	// Own is the part of Oldest that its present owner answers for. One that works off a wait from before its time is not OwnLate.
 	Own     float64 `json:"own"`
 	OwnLate bool    `json:"own_late"`
 
@@ -65,9 +66,9 @@ type lane struct {
 	Topic  string   `json:"topic,omitempty"`
 	Topics []strand `json:"topics,omitempty"`
 
-	done        uint64    // the committed events of all topics
-	ownedSince  time.Time // zero if that was before the console looked
-	waitedBelow uint64    // the lane's end when WaitedWith was last seen to hold it
+	done       uint64    // the committed events of all topics
+	ownedSince time.Time // zero if that was before the console looked
+	stillSince time.Time // when its owner or its commits last changed
 }
 
 // strand is one topic's part of a lane.
@@ -179,21 +180,36 @@ func topicsOf(info *tallylog.GroupInfo) (topics []string) {
 	return topics
 }
 
-// follow charges a lane's wait to whoever had it, by how it looked the last time.
+// follow finds its owner's part of a lane's wait, by how it looked the last time.
 func (l *lane) follow(old lane, lateAge time.Duration) {
-	l.ownedSince, l.WaitedWith, l.waitedBelow = old.ownedSince, old.WaitedWith, old.waitedBelow
+	l.ownedSince, l.stillSince = old.ownedSince, old.stillSince
 	if l.Owner != old.Owner {
-		if l.ownedSince = time.Now(); old.Owner != 0 && old.OwnLate {
-			l.WaitedWith, l.waitedBelow = old.Owner, old.done+old.Lag
+		l.ownedSince = time.Now()
+	}
+	if l.Owner != old.Owner || l.done != old.done {
+		l.stillSince = time.Now()
+	}
+	if held := time.Since(l.ownedSince).Seconds(); held < l.Oldest {
+		l.Own, l.OwnLate = held, l.Late && time.Since(l.stillSince) >= lateAge
+	}
+}
+
+// faults are the causes of a move by which the cluster finds its previous owner wanting.
+var faults = []tallylog.Cause{tallylog.CauseStall, tallylog.CauseDeadline, tallylog.CauseSilence}
+
+// withTakings returns the assignment with the owners that its late lanes were taken from. It goes by the
+// group's recorded moves, since to have held a late lane is not to have made it so. The time is the brokers'.
+func (a assignment) withTakings(moves []tallylog.LaneMove, described time.Time) *assignment {
+	a.Lanes = slices.Clone(a.Lanes)
+	for _, m := range moves {
+		if m.Lane >= len(a.Lanes) || !slices.Contains(faults, m.Cause) {
+			continue
+		}
+		if l := &a.Lanes[m.Lane]; l.Late && m.Epoch <= l.Epoch && described.Sub(m.Time).Seconds() < l.Oldest {
+			l.TakenFrom, l.TakenFor = m.Previous, m.Cause
 		}
 	}
-	held := time.Since(l.ownedSince)
-	if held.Seconds() < l.Oldest {
-		l.Own, l.OwnLate = held.Seconds(), l.Late && held >= lateAge
-	}
-	if held.Seconds() >= l.Oldest || l.done >= l.waitedBelow {
-		l.WaitedWith = 0
-	}
+	return &a
 }
 
 // newAssignment lists the present workers, and then those of the old one that have gone, latest first.

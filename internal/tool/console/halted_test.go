@@ -50,7 +50,7 @@ func TestAGroupWithNoWorkersOrAVotedPauseOrAnEndIsCalledSoInABrowser(t *testing.
 	b.shows("#problems", "2 events to handle")
 
 	vote(tallylog.PauseGroup(tallytest.Group))
-	b.shows("#problems", "takes a vote, with tallylog group resume --vote")
+	b.shows("#problems", "takes a vote, with tallylog group resume settlement --vote")
 	b.shows("#about .why.warn", "paused by a vote")
 
 	vote(tallylog.DeleteGroup(tallytest.Group))

@@ -19,16 +19,17 @@ func (c *Console) lateAge(name string) time.Duration {
 	return math.MaxInt64
 }
 
-// haltedGroup is a group with lanes that no worker handles.
+// haltedGroup is a group with lanes that no worker handles, or whose handlers fail.
 type haltedGroup struct {
 	Group string              `json:"group"`
 	State tallylog.GroupState `json:"state"`
-	// Lanes counts those that are not finished. Of the paused ones, ByVote counts those that a vote holds, and Asked those for which members ask.
-	Lanes  int    `json:"lanes"`
-	Paused int    `json:"paused"`
-	ByVote int    `json:"by_vote"`
-	Asked  int    `json:"asked"`
-	Lag    uint64 `json:"lag"`
+	// Lanes counts those that are not finished. Of the paused ones, ByVote counts those that a vote holds, and Asked the rest, which members' requests hold.
+	Lanes   int    `json:"lanes"`
+	Paused  int    `json:"paused"`
+	ByVote  int    `json:"by_vote"`
+	Asked   int    `json:"asked"`
+	Failing int    `json:"failing"`
+	Lag     uint64 `json:"lag"`
 }
 
 func newHaltedGroup(name string, state tallylog.GroupState, lanes []lane) haltedGroup {
@@ -37,9 +38,10 @@ func newHaltedGroup(name string, state tallylog.GroupState, lanes []lane) halted
 	}
 	g := haltedGroup{
 		Group: name, State: state, Lanes: count(func(lane) bool { return true }),
-		Paused: count(func(l lane) bool { return l.Paused }),
-		ByVote: count(func(l lane) bool { return l.PausedByVote }),
-		Asked:  count(func(l lane) bool { return l.Paused && len(l.PauseAskedBy) > 0 }),
+		Paused:  count(func(l lane) bool { return l.Paused }),
+		ByVote:  count(func(l lane) bool { return l.PausedByVote }),
+		Asked:   count(func(l lane) bool { return l.Paused && !l.PausedByVote }),
+		Failing: count(func(l lane) bool { return l.Trouble != "" }),
 	}
 	for _, l := range lanes {
 		g.Lag += l.Lag
@@ -52,6 +54,7 @@ type standing struct {
 	late   lateGroup
 	halted haltedGroup
 	behind *behindGroup // nil unless it is
+	at     time.Time
 }
 
 // behindGroup is a group that works through a backlog.
@@ -108,7 +111,18 @@ func (c *Console) noteStanding(name string, info *tallylog.GroupInfo) {
 		}
 	}
 	halted := newHaltedGroup(name, info.State(), lanes)
-	c.standings[name] = standing{late, halted, newBehindGroup(halted, info)}
+	c.standings[name] = standing{late, halted, newBehindGroup(halted, info), time.Now()}
+}
+
+// datedStandings says when each group was described, if that is not just now. Groups that are not watched take turns.
+func (c *Console) datedStandings() map[string]time.Time {
+	dated := map[string]time.Time{}
+	for name, s := range c.standings {
+		if time.Since(s.at) > 3*period {
+			dated[name] = s.at
+		}
+	}
+	return dated
 }
 
 func (c *Console) behindGroups() []behindGroup {
@@ -124,7 +138,7 @@ func (c *Console) behindGroups() []behindGroup {
 func (c *Console) haltedGroups() []haltedGroup {
 	all := []haltedGroup{}
 	for _, name := range c.groupNames() {
-		if s, known := c.standings[name]; known && s.halted.State != tallylog.GroupActive && s.halted.State != tallylog.GroupFinished {
+		if s, known := c.standings[name]; known && (s.halted.Failing > 0 || s.halted.State != tallylog.GroupActive && s.halted.State != tallylog.GroupFinished) {
 			all = append(all, s.halted)
 		}
 	}

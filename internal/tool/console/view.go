@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ type view struct {
 	Late    []lateGroup                  `json:"late"`
 	Halted  []haltedGroup                `json:"halted"`
 	Behind  []behindGroup                `json:"behind"`
+	// Dated has the time of what those three say of a group, unless that is just now.
+	Dated map[string]time.Time `json:"dated"`
 	// Proposals has, by id, those of the status that could be read.
 	Proposals map[string]proposal `json:"proposals"`
 	// Group is nil if the cluster has none of the name asked for.
@@ -78,7 +81,7 @@ func (c *Console) view(name string, picked pick) view {
 	c.noteRunning()
 	woke := c.woke
 	v := view{Now: time.Now(), Status: c.status.aged(woke), Cluster: c.cluster.aged(woke), Lies: c.lies, Proposals: c.proposals, Group: c.show(name)}
-	v.Late, v.Halted, v.Behind = c.lateGroups(), c.haltedGroups(), c.behindGroups()
+	v.Late, v.Halted, v.Behind, v.Dated = c.lateGroups(), c.haltedGroups(), c.behindGroups(), c.datedStandings()
 	if s := v.Status.Value; s != nil {
 		v.Status.Value = new(*s)
 		v.Status.Value.Problems = append(slices.Clip(s.Problems), c.relays...)
@@ -88,6 +91,12 @@ func (c *Console) view(name string, picked pick) view {
 		g.Lanes = g.Lanes.aged(woke)
 		moves, rejected := g.olderMoves.before(g.moves, moveTime), g.olderRejected.before(g.rejected, rejectionTime)
 		v.History, v.Picked.lists = newLists(moves, rejected, pickAll), newLists(moves, rejected, picked)
+		if a, described := g.Lanes.Value, g.Lanes.At; a != nil && v.Status.Value != nil {
+			g.Lanes.Value = a.withTakings(moves.entries, described.Add(v.Status.Value.ClockAhead()))
+		}
+	} else if name != "" { // a frozen page may still ask for its lanes
+		gone := fmt.Sprintf("group %s has been deleted, or never existed", name)
+		v.Picked.lists = newLists(recent[tallylog.LaneMove]{problem: gone}, recent[tallylog.RejectedEvent]{problem: gone}, picked)
 	}
 	return v
 }

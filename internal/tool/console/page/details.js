@@ -77,6 +77,7 @@ function whyWorker(worker) {
   if (worker.unheard) return "Its heartbeats have lately failed to come, so lanes go to other workers first.";
   if (failing) return `Its handler keeps failing in ${plural(failing, "lane")}.`;
   if (isLate(worker)) return `It is late in ${lateLanes(worker)}, and reports no error.`;
+  if (worker.lanes.some(isLate)) return `It is working off a backlog: ${count(worker.lanes.filter(isLate).length)} of its ${plural(worker.lanes.length, "lane")} came to it with old events.`;
   return worker.leaving ? "It is handing its lanes over, to leave." : "It is on time.";
 }
 
@@ -86,7 +87,7 @@ function workerDetails(group, id, picked) {
   const flag = ` --worker ${id}`;
   return {
     title: `Worker #${id} of ${group.name}`,
-    level: worker.gone ? "idle" : isLate(worker) ? "bad" : worker.unheard || worker.lanes.some((lane) => lane.trouble) ? "warn" : "good",
+    level: worker.gone ? "idle" : isLate(worker) ? "bad" : worker.unheard || worker.lanes.some((lane) => lane.trouble || isLate(lane)) ? "warn" : "good",
     why: whyWorker(worker),
     facts: facts({
       Member: worker.member, Name: worker.name && chosen(worker.name), Penalty: penalty(group, worker.member),

@@ -43,7 +43,7 @@ export function workerLink(group, id, member) {
 }
 
 export const inherited = (group, lane) =>
-  isLate(lane) && Boolean(lane.waited_with) && html("div", {}, "fell behind with ", workerLink(group, lane.waited_with));
+  Boolean(lane.taken_from) && html("div", {}, "taken from ", workerLink(group, lane.taken_from), ` (${lane.taken_for})`);
 
 export const waited = (lane) => html("span", { "data-lag": lagLevel(lane) }, age(lane.oldest));
 

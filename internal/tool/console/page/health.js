@@ -1,6 +1,6 @@
 // The top of the page: the verdict, and what is wrong.
 
-import { link } from "./address.js";
+import { link, place } from "./address.js";
 import { $, chosen, html, show } from "./dom.js";
 import { age, clock, count, moment, plural } from "./format.js";
 import { overtaken } from "./group.js";
@@ -14,12 +14,19 @@ export function showVerdict(level, text) {
 function haltOf(g) {
   if (g.state === "overtaken") return `Retention has overtaken ${g.group}`;
   if (g.state === "unattended") return `Group ${g.group} has no workers`;
+  if (g.failing) return `${plural(g.failing, "lane")} failing in ${g.group}`;
   return g.paused === g.lanes ? `Group ${g.group} is paused` : `${plural(g.paused, "lane")} paused in ${g.group}`;
 }
 
 const courseOf = (g) => (g.level_in ? "catching up" : "behind, and not gaining");
 
-function verdictOf({ status: { value: status, problem: unheard }, cluster, group, late, halted, behind }) {
+// Groups that are not watched are looked at in turn, so what is said of one may be old.
+function asOf(dated, ...groups) {
+  const times = groups.map((g) => dated?.[g.group]).filter(Boolean).map(Date.parse);
+  return times.length ? ` (as of ${clock(Math.min(...times))})` : "";
+}
+
+function verdictOf({ status: { value: status, problem: unheard }, cluster, group, late, halted, behind, dated }) {
   if (unheard) return ["bad", "The brokers' state is not known"];
   if (!status) return ["", "Asking the brokers…"];
   const voting = status.brokers.filter((b) => b.state === "voting").length;
@@ -30,10 +37,10 @@ function verdictOf({ status: { value: status, problem: unheard }, cluster, group
   const spare = `take ${plural(status.spare_faults, "more fault")}`;
   if (late.length) {
     const lanes = late.reduce((sum, g) => sum + g.lanes, 0);
-    return ["warn", `${plural(lanes, "lane")} late in ${late.length > 1 ? plural(late.length, "group") : late[0].group}; the cluster can ${spare}`];
+    return ["warn", `${plural(lanes, "lane")} late in ${late.length > 1 ? plural(late.length, "group") : late[0].group}${asOf(dated, ...late)}; the cluster can ${spare}`];
   }
-  if (halted.length) return ["warn", `${halted.length > 1 ? `Lanes of ${plural(halted.length, "group")} stand still` : haltOf(halted[0])}; the cluster can ${spare}`];
-  if (behind.length) return ["warn", `${behind.length > 1 ? `${plural(behind.length, "group")} are behind` : `Group ${behind[0].group} is ${courseOf(behind[0])}`}; the cluster can ${spare}`];
+  if (halted.length) return ["warn", `${halted.length > 1 ? `Lanes of ${plural(halted.length, "group")} stand still` : haltOf(halted[0])}${asOf(dated, ...halted)}; the cluster can ${spare}`];
+  if (behind.length) return ["warn", `${behind.length > 1 ? `${plural(behind.length, "group")} are behind` : `Group ${behind[0].group} is ${courseOf(behind[0])}`}${asOf(dated, ...behind)}; the cluster can ${spare}`];
   if (group?.assignment.problem) return ["warn", `The group cannot be read; the cluster can ${spare}`];
   return status.problems.length ? ["warn", `Can ${spare}`] : ["good", `Healthy: can ${spare}`];
 }
@@ -49,28 +56,32 @@ function brokerProblem({ kind, member, text }, lies) {
   return problem(kind === "lied" || kind === "down" ? "bad" : "warn", member, text, link({ broker: member }, "Details"));
 }
 
-function lateProblem({ group, lanes, owned, worst }) {
+function lateProblem({ group, lanes, owned, worst }, dated) {
   const text = `${plural(lanes, "lane")} late${worst ? `, by up to ${age(worst.oldest)}` : ""}${owned < lanes ? `; ${count(lanes - owned)} with no worker` : ""}`;
-  return problem("warn", group, text, worst ? link({ group, lane: worst.lane }, `See lane ${worst.lane}`) : link({ group }, "See the group"));
+  return problem("warn", group, text + asOf(dated, { group }), worst ? link({ group, lane: worst.lane }, `See lane ${worst.lane}`) : link({ group }, "See the group"));
 }
 
-function pauseOf({ paused, lanes, by_vote, asked }) {
-  const ways = [by_vote && "a vote, with tallylog group resume --vote", asked && "tallylog group resume by the members that ask for it"].filter(Boolean);
+function pauseOf({ group, paused, lanes, by_vote, asked }) {
+  const ways = [by_vote && `a vote, with tallylog group resume ${group} --vote`, asked && `tallylog group resume ${group} by the members that ask for it`].filter(Boolean);
   return `${count(paused)} of its ${plural(lanes, "lane")} paused: ending that takes ${ways.join(", and ")}`;
 }
 
 // A group that is named as late is not named again for having no workers.
-function haltedProblems(g, late) {
-  const see = (level, text) => problem(level, g.group, text, link({ group: g.group }, "See the group"));
+function haltedProblems(g, late, dated) {
+  const see = (level, text) => problem(level, g.group, text + asOf(dated, g), link({ group: g.group }, "See the group"));
   if (g.state === "overtaken") return [see("bad", overtaken)];
   const unattended = g.state === "unattended" && !late.some((other) => other.group === g.group);
-  return [unattended && see("warn", `It has no workers, and ${plural(g.lag, "event")} to handle`), g.paused > 0 && see("warn", pauseOf(g))];
+  return [
+    unattended && see("warn", `It has no workers, and ${plural(g.lag, "event")} to handle`),
+    g.failing > 0 && see("warn", `Handlers keep failing in ${count(g.failing)} of its ${plural(g.lanes, "lane")}`),
+    g.paused > 0 && see("warn", pauseOf(g)),
+  ];
 }
 
-function behindProblem(g, now) {
+function behindProblem(g, now, dated) {
   const rates = `${count(g.lag)} uncommitted, ${count(g.arriving)}/s arriving, ${count(g.committing)}/s committed`;
-  const level = g.level_in ? `, and will be level in about ${age(g.level_in)}, at ${(g.level_in < 12 * 3600 ? clock : moment)(Date.parse(now) + 1000 * g.level_in)} UTC` : "";
-  return problem("warn", g.group, `It is ${courseOf(g)}${level}: ${rates}`, link({ group: g.group }, "See the group"));
+  const level = g.level_in ? `, and will be level in about ${age(g.level_in)}, at ${(g.level_in < 12 * 3600 ? clock : moment)(Date.parse(dated?.[g.group] ?? now) + 1000 * g.level_in)} UTC` : "";
+  return problem("warn", g.group, `It is ${courseOf(g)}${level}: ${rates}${asOf(dated, g)}`, link({ group: g.group }, "See the group"));
 }
 
 const mostSubjects = 5;
@@ -87,16 +98,16 @@ function unanswered(subject, answer) {
 }
 
 export function showHealth(view) {
-  const { status, cluster, group, lies, late, halted, behind, proposals, now } = view;
+  const { status, cluster, group, lies, late, halted, behind, dated, proposals, now } = view;
   showVerdict(...verdictOf(view));
   show($("problems"),
     ...(status.value?.problems ?? []).filter((p) => p.kind !== "late").sort((a, b) => urgency(b) - urgency(a)).map((p) => brokerProblem(p, lies)),
     status.value?.change && problem("warn", "voters", status.value.change),
-    ...late.map(lateProblem),
-    ...behind.map((g) => behindProblem(g, now)),
-    ...halted.flatMap((g) => haltedProblems(g, late)),
+    ...late.map((g) => lateProblem(g, dated)),
+    ...behind.map((g) => behindProblem(g, now, dated)),
+    ...halted.flatMap((g) => haltedProblems(g, late, dated)),
     ...(status.value?.proposals ?? []).map((p) => proposalProblem(p, proposals?.[p.id])),
     unanswered("brokers", status),
     unanswered("lanes", group?.assignment) || unanswered("cluster", cluster),
-    cluster.value && !group && problem("warn", "lanes", "There is no such group, so there are no rates or lanes to show."));
+    cluster.value && !group && problem("warn", "lanes", `${place().group ? `Group ${place().group} has been deleted, or never existed` : "The cluster has no group"}, so there are no rates or lanes to show.`));
 }

@@ -2,7 +2,7 @@
 
 import { $, chosen, html, note, show, svg, table } from "./dom.js";
 import { age, bytes, clock, count, moment } from "./format.js";
-import { furthestFirst, inherited, isLate, laneLink, penaltyName, penaltyOf, total, waited, workerLink } from "./group.js";
+import { furthestFirst, inherited, isLate, laneLink, penaltyName, penaltyOf, topicsOf, total, waited, workerLink } from "./group.js";
 import { colourOf } from "./maps.js";
 
 const longestList = 50;
@@ -52,14 +52,17 @@ function workerList(group) {
 }
 
 // A list of history says how far back it is whole, and which command gives the rest.
-function history({ entries, read, cut, from, problem }, command, columns, row) {
+function history({ entries, read, cut, from, problem }, commands, columns, row) {
   const some = cut ? `The newest ${count(entries.length)}` : from && `${entries.length ? "All" : "None"} since ${moment(from)}`;
   return [
     trouble(problem && `Not up to date: ${problem}`),
-    some && note(`${some}. For the rest: `, html("code", {}, `tallylog group ${command}`)),
+    some && note(`${some}. For the rest: `, ...commands.flatMap((command, i) => [i ? " and " : "", html("code", {}, `tallylog group ${command}`)])),
     table(columns, entries.map(row)) || (!some && note(read ? "None." : "Reading…")),
   ];
 }
+
+// A group of several topics keeps its history with each. All of those have every move.
+const inTopics = (group, command) => (topicsOf(group).length > 1 ? topicsOf(group).map((topic) => `${command} --topic ${topic}`) : [command]);
 
 const when = (time) => html("time", { title: moment(time) }, Date.now() - Date.parse(time) < 12 * 3600_000 ? clock(time) : moment(time));
 
@@ -71,14 +74,14 @@ function causeSums(causes) {
 }
 
 export const moveList = (group, moves, flag = "") =>
-  history(moves, `moves ${group.name}${flag}`, { Time: "", Lane: "figure", From: "wide half", To: "wide half", Cause: "" }, (m) => [
+  history(moves, inTopics(group, `moves ${group.name}${flag}`).slice(0, 1), { Time: "", Lane: "figure", From: "wide half", To: "wide half", Cause: "" }, (m) => [
     when(m.time), laneLink(m.lane), workerLink(group, m.previous, m.previous_member), workerLink(group, m.worker, m.member),
     causeOf(m.cause),
   ]);
 
 export const rejectedList = (group, rejected, flag = "") =>
-  history(rejected, `rejected ${group.name}${flag}`, { Time: "", Lane: "figure", Offset: "figure", "Worker and reason": "wide" }, (r) => [
-    when(r.time), laneLink(r.lane), r.topic ? `${r.topic} ${r.offset}` : `${r.offset}`, html("span", {}, workerLink(group, r.worker, r.member), html("div", {}, chosen(r.reason))),
+  history(rejected, inTopics(group, `rejected ${group.name}${flag}`), { Time: "", Lane: "figure", Offset: "figure", "Worker and reason": "wide" }, (r) => [
+    when(r.time), laneLink(r.lane), r.topic ? `${r.topic} ${r.offset}` : `${r.offset}`, html("span", {}, r.worker ? workerLink(group, r.worker, r.member) : `a vote of ${r.approvers?.replaceAll(",", ", ") ?? "the members"}`, html("div", {}, chosen(r.reason))),
   ]);
 
 export function showLists(group, { moves, causes, rejected }) {
