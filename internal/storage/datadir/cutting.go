@@ -15,8 +15,8 @@ func (s *Dir) cutExtracts() error {
 		return nil
 	}
 	x, floors := s.History.extracts, s.latest().floors
-	s.extracting.writing.Lock()
-	defer s.extracting.writing.Unlock()
+	s.extracting.writer.Lock()
+	defer s.extracting.writer.Unlock()
 	for _, topic := range x.topics() {
 		from := x.catalog(topic)
 		err := s.cutExtract(from, chapter.CutOf(floors, topic))
@@ -56,7 +56,7 @@ func (s *Dir) cutExtract(from *catalog, cut *wire.Cut) error {
 	if err != nil {
 		return from.noteChapter(oldest, errors.Join(ErrDamaged, err))
 	}
-	if err = s.makeRoom(int64(len(summary.Bytes)+len(body)), true); err != nil {
+	if err = s.extracting.writer.makeRoom(int64(len(summary.Bytes)+len(body)), true); err != nil {
 		return err
 	}
 	return asFull(from.putChapter(summary, body))

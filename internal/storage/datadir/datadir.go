@@ -150,7 +150,7 @@ func Open(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Dir, error
 
 // load reads all but the vote log. It changes no file.
 func load(folder disk.FS, names []string) (*Dir, error) {
-	s := &Dir{reserve: newReserve(folder, true), extracting: extracting{refused: map[wire.TopicID]uint64{}}}
+	s := &Dir{reserve: newReserve(folder, true)}
 	s.before, _ = lru.New[proof.Hash, Gap](maxChaptersSearched) // fails only for a size below 1
 	s.catalog = newCatalog(s.reserve, names)
 	stored, summary, err := s.findCheckpoints(names)
@@ -164,6 +164,7 @@ func load(folder disk.FS, names []string) (*Dir, error) {
 	s.Bundles = newBundles(own, s.catalog, s.Proven)
 	s.History = &History{bundles: s.Bundles, catalog: s.catalog, extracts: newExtracts(s.catalog, names), open: chapter.NewDraft(summary)}
 	s.History.extracts.voted = s.History.Voted
+	s.extracting.writer = &extractWriter{extracts: s.History.extracts, reserve: s.reserve, log: own.log, refused: map[wire.TopicID]uint64{}}
 	s.signature, s.unproved = stored.GetSignature(), slices.Contains(names, unprovedName)
 	s.elsewhere.stores = stored.GetStores()
 	s.History.floor.Store(stored.GetFloor())

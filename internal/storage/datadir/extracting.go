@@ -40,10 +40,7 @@ type extracting struct {
 	supplied map[batch.Ref][]byte // nil for one that no store had
 	waitsFor atomic.Uint64
 	thinned  atomic.Pointer[keys]
-
-	writing sync.Mutex // held while an extract is written, since a peer may supply the same one
-	loan    loan
-	refused map[wire.TopicID]uint64 // the height of the newest that a peer supplied, and that had no room
+	writer   *extractWriter
 }
 
 // Extract lets the oldest chapter go if the agreed floor of chapters has passed it, once
@@ -131,13 +128,13 @@ func (s *Dir) extractOldest() (bool, error) {
 func (s *Dir) passAbsent(oldest *filed) (bool, error) {
 	h, whole := s.History, true
 	h.extracts.noteNewest(oldest.After, oldest.Seals, extract.Before)
-	s.extracting.writing.Lock()
-	defer s.extracting.writing.Unlock()
+	s.extracting.writer.Lock()
+	defer s.extracting.writer.Unlock()
 	if err := h.extracts.dropHollow(h.Floor(), math.MaxInt); err != nil {
 		return false, err
 	}
 	h.extracts.visitGaps(func(topic wire.TopicID, top, _ uint64) {
-		whole = whole && top <= max(h.Floor(), s.extracting.refused[topic])
+		whole = whole && top <= max(h.Floor(), s.extracting.writer.refused[topic])
 	})
 	return whole && h.raiseFloor(oldest.After), nil
 }
@@ -245,7 +242,7 @@ func (s *Dir) buildTogether(f *filed, builds []*building) error {
 			b.failed = s.finishExtract(b, records)
 		}
 	}
-	s.putExtracts(slices.DeleteFunc(slices.Clone(builds), func(b *building) bool { return b.failed != nil }))
+	s.extracting.writer.putAll(slices.DeleteFunc(slices.Clone(builds), func(b *building) bool { return b.failed != nil }))
 	for _, b := range builds {
 		if b.failed == nil {
 			*b = building{seal: b.seal}

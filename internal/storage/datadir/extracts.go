@@ -219,9 +219,9 @@ func (g ExtractGap) Check(s *chapter.Summary, body []byte) (*chapter.Summary, []
 // ExtractGaps returns the newest extract of each run of absent ones, and those to which its seal has been seen to lead.
 func (s *Dir) ExtractGaps() (gaps []ExtractGap, err error) {
 	x := s.History.extracts
-	s.extracting.writing.Lock()
+	s.extracting.writer.Lock()
 	err = x.dropHollow(0, hollowStep)
-	s.extracting.writing.Unlock()
+	s.extracting.writer.Unlock()
 	x.mu.Lock()
 	before := maps.Clone(x.before)
 	x.mu.Unlock()
