@@ -79,9 +79,13 @@ func (s *session) emit() {
 		c.narrow(func(l *Lane) (uint64, bool) { return ends[l.strand], true })
 	}
 	if len(c.lanes) > 0 {
-		s.began, s.vouching = now, append(s.vouching, c)
-		s.fetcher.Vouch(c.spans(), func(v fetch.Vouched) { s.sendResults(c, v) })
+		s.vouchForResults(c)
 	}
+}
+
+func (s *session) vouchForResults(c *commit) {
+	s.began, s.vouching = s.pulse.now(), append(s.vouching, c)
+	s.fetcher.Vouch(c.spans(), func(v fetch.Vouched) { s.sendResults(c, v) })
 }
 
 // inRoutine reports whether a request is about to move one of the lane's committed offsets.
@@ -159,8 +163,12 @@ func (s *session) sendResults(c *commit, v fetch.Vouched) {
 			l.giveUp(to)
 		}
 	}
+	asked := len(c.lanes)
 	if c.narrow(func(l *Lane) (uint64, bool) { to, short := v.Short[l.strand]; return to, short }); len(c.lanes) == 0 {
 		s.emit()
+		return
+	} else if len(c.lanes) < asked { // the group reads no voucher that has more ranges than its commit has lanes
+		s.vouchForResults(c)
 		return
 	}
 	h := s.holder

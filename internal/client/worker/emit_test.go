@@ -81,6 +81,18 @@ func TestResultsWaitOutVouchersThatFallShortForAMoment(t *testing.T) {
 	c.wantUndisturbed(m)
 }
 
+func TestResultsAreVouchedForThoughLanesWereLeftOutOnceTheVouchersHadCome(t *testing.T) {
+	c := start(t, 4, 20*time.Millisecond, addResultsTopic)
+	c.RunFor(time.Second)
+	m := c.emitter(0, 0)
+	c.Await("results wait for vouchers", time.Second, m.VouchForOneLane)
+	if c.RunUntil(time.Second, m.Unvouched) {
+		t.Error("the group called the commit unvouched")
+	}
+	c.wantEachResultOnce()
+	c.wantUndisturbed(m)
+}
+
 func TestACallThatNoVouchersCoverIsMadeAgainInPartsInANewEpoch(t *testing.T) {
 	c := start(t, 4, 20*time.Millisecond, addResultsTopic)
 	c.RunFor(time.Second)

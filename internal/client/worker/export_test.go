@@ -46,6 +46,24 @@ func (h *Holder) GiveUpAfterOneEvent() bool {
 	return true
 }
 
+// VouchForOneLane reports whether results of several lanes were waiting for vouchers. If so, it answers with
+// vouchers for them all, and that gaps leave nothing of any but the first.
+func (h *Holder) VouchForOneLane() bool {
+	s := h.session
+	if s == nil || len(s.vouching) == 0 || len(s.vouching[0].lanes) < 2 {
+		return false
+	}
+	c := new(*s.vouching[0])
+	s.vouching = []*commit{c}
+	s.fetcher.Vouch(c.spans(), func(v fetch.Vouched) {
+		for _, l := range c.lanes[1:] {
+			v.Short[l.strand] = l.committed
+		}
+		s.sendResults(c, v)
+	})
+	return true
+}
+
 func afterOneEvent(c *commit) map[wire.Strand]uint64 {
 	short := map[wire.Strand]uint64{}
 	for _, l := range c.lanes {
