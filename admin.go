@@ -381,6 +381,12 @@ func newProposal(current *identity.Cluster, info *wire.ProposalInfo) (*Proposal,
 		p.harm = cmp.Or(p.harm, checkPublishedKeys(current, next))
 	}
 	p.Note, p.Version, p.Changes = info.Note, next.Version(), config.Differences(current.Config, next.Config)
+	// No own group may stand in the way of a vote, so one that would no longer be valid goes.
+	for _, g := range current.Groups() {
+		if identity.OwnerOf(g.Name) != "" && next.OwnGroup(g.Name) == nil {
+			p.Changes = append(p.Changes, Difference{Subject: "group " + g.Name, Setting: "own group", Old: "in use", New: "deleted"})
+		}
+	}
 	return p, nil
 }
 

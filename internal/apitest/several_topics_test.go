@@ -40,10 +40,14 @@ func everyones(name string, lanes uint32) tallylog.TopicConfig {
 }
 
 func newMarket(t *testing.T, lanes uint32) *market {
+	return newMarketOf(t, everyones(cancels, lanes), everyones(orders, lanes), everyones("results", 1))
+}
+
+func newMarketOf(t *testing.T, topics ...tallylog.TopicConfig) *market {
 	archive := t.TempDir()
 	m := &market{t: t, archive: archive, Cluster: madeup.Cluster(t, tallytest.Config{
 		Archive: archive,
-		Topics:  []tallylog.TopicConfig{everyones(cancels, lanes), everyones(orders, lanes), everyones("results", 1)},
+		Topics:  topics,
 		Groups:  []tallylog.GroupConfig{{Name: tallytest.Group, Topics: bothTopics, Members: []string{"*"}}},
 	})}
 	var err error
@@ -451,6 +455,64 @@ func TestALaneOfSeveralTopicsWaitsAtAnEventWithNoHeightAndSaysWhy(t *testing.T) 
 		time.Sleep(3 * time.Second)
 		if info, err := c.DescribeGroup(ctx, group.Name); err != nil || !slices.ContainsFunc(info.Lanes, func(l tallylog.GroupLane) bool { return strings.Contains(l.Trouble, "before version 5") }) {
 			t.Errorf("the group is %+v, with %v", info, err)
+		}
+	})
+}
+
+func TestATopicThatAGroupHasFinishedMayExpireWhileAnotherGoesOn(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		brief := everyones(cancels, 1)
+		brief.RetentionAge = tallylog.Duration{Duration: time.Second}
+		m := newMarketOf(t, brief, everyones(orders, 1))
+		must(t, m.propose(tallylog.DeleteGroup(tallytest.Group)))
+		m.send("k", orders, cancels)
+		group := tallylog.GroupConfig{Name: "bank-0/day", Topics: bothTopics}
+		must(t, m.client.Admin().ApplyOwn(t.Context(), tallylog.CreateGroupUntil(group, []uint64{0, 0},
+			tallylog.Cut{Topic: orders, Ends: []uint64{1}}, tallylog.Cut{Topic: cancels, Ends: []uint64{0}})))
+		for kept := []tallylog.LaneRange{{}}; kept[0].Start == 0; time.Sleep(time.Second) {
+			var err error
+			kept, err = m.client.DescribeTopic(t.Context(), cancels)
+			must(t, err)
+		}
+		ring, until := News()
+		h, err := m.client.Hold(t.Context(), tallylog.HolderConfig{Group: group.Name, Topics: bothTopics, OnChange: ring, OnEvents: ring})
+		must(t, err)
+		until(func() bool { return len(h.LanesByTopic()) == 2 })
+		time.Sleep(3 * time.Second)
+		if rows := m.describe(group.Name).Lanes; rows[0].Trouble+rows[1].Trouble != "" || h.Err() != nil {
+			t.Errorf("the rows are %+v, and the holder has %v", rows, h.Err())
+		}
+		must(t, h.Close(t.Context()))
+	})
+}
+
+func TestAProposalShowsTheOwnGroupsThatItWouldDelete(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		m := newMarket(t, 1)
+		must(t, m.propose(tallylog.DeleteGroup(tallytest.Group)))
+		for _, group := range []tallylog.GroupConfig{{Name: "bank-1/both", Topics: bothTopics}, {Name: "bank-1/one", Topic: orders}} {
+			must(t, m.Client(1).Admin().ApplyOwn(t.Context(), tallylog.CreateGroup(group, nil)))
+		}
+		for _, c := range []struct {
+			orders, cancels int
+			deletes         []string
+		}{{2, 2, nil}, {2, 4, []string{"group bank-1/both"}}, {identity.MaxLanes, identity.MaxLanes, []string{"group bank-1/both"}}} {
+			made, err := m.client.Admin().Propose(t.Context(), "", tallylog.SplitTopic(orders, c.orders), tallylog.SplitTopic(cancels, c.cancels))
+			must(t, err)
+			shown, err := m.Client(2).Admin().Proposal(t.Context(), made.ID)
+			must(t, err)
+			for _, p := range []*tallylog.Proposal{made, shown} {
+				var deletes []string
+				for _, d := range p.Changes {
+					if d.New == "deleted" {
+						deletes = append(deletes, d.Subject)
+					}
+				}
+				if !slices.Equal(deletes, c.deletes) {
+					t.Errorf("splits to %d and %d lanes show %v", c.orders, c.cancels, p.Changes)
+				}
+			}
+			must(t, m.client.Admin().Withdraw(t.Context(), made.ID))
 		}
 	})
 }
