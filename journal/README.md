@@ -125,6 +125,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [oversight](decisions/oversight.md) | Lag for each member, traces, and an audit log |
 | [containers](decisions/containers.md) | A voter's state has a volume of its own |
 | [simulator](decisions/simulator.md) | All code runs on loops, so that a seed replays exactly |
+| [medley](decisions/medley.md) | The simulator and the audit each have one act in which features meet |
 | [lab](decisions/lab.md) | Two independent checkers judge real processes |
 | [backlog-instruments](decisions/backlog-instruments.md) | Simulated disks charge for reads, and spools are tiny and harmed |
 | [lab-network](decisions/lab-network.md) | The lab plays sites and slow machines on one machine |

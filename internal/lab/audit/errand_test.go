@@ -106,6 +106,7 @@ func TestEachErrandsCheckPassesASoundRecordAndFailsOnADoctoredOne(t *testing.T) 
 		"powers-are-bounded":       {"a wrong answer": unkept, "a row is stored twice": twice},
 		"producers-move-safely":    {"a wrong answer": unkept, "a row is stored twice": twice},
 		"only-the-lost-is-skipped": {"a wrong answer": unkept, "a neighbour changes": func(r record) { r["taken"].Events[0].Sum = 12 }},
+		"topics-stay-apart":        {"a batch has another topic's events": unkept},
 		"lost-proofs-lapse":        {"a wrong verdict": unkept},
 		"spools-are-only-caches": {
 			"one outlives its topic":   unkept,

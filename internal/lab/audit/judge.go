@@ -101,6 +101,7 @@ var errandChecks = []struct {
 	{"only-the-lost-is-skipped", allOf((*judge).asExpected, (*judge).appendsHold, (*judge).fetchedIsStored), Rot},
 	{"spools-are-only-caches", allOf((*judge).asExpected, (*judge).appendsHold, (*judge).commitWasHandled), Spools},
 	{"topics-keep-one-order", (*judge).topicsKeepOneOrder, Matching},
+	{"topics-stay-apart", (*judge).asExpected, Medley},
 	{"lost-proofs-lapse", (*judge).asExpected, Loss},
 }
 

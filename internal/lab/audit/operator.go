@@ -57,6 +57,7 @@ const (
 	Bursts     Operation = "bursts"     // with full disks, those are tiny and events are large for the whole run
 	Spools     Operation = "spools"     // a topic is deleted with its backlog, and a group drains one that has been through a recovery
 	Matching   Operation = "matching"   // a group of two topics meets new workers, a split and a recovery
+	Medley     Operation = "medley"     // own groups replay several topics, of which one is forgotten, beside a worker that hoards lanes
 	Return     Operation = "return"     // a site is cut off and comes back, and for the whole run no liar's WRITE counts
 )
 
@@ -75,6 +76,7 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Gateway: asErrand(Gateway, (*errand).changeUnderKafka), Members: inCalm(asErrand(Members, (*errand).tryPowers)),
 	Relays: inCalm(asErrand(Relays, (*errand).upsetRelays)), Rot: inCalm(asErrand(Rot, (*errand).loseEveryCopy)),
 	Spools: asErrand(Spools, (*errand).outgrowSpools), Matching: asErrand(Matching, (*errand).matchTopics),
+	Medley:   inCalm(asErrand(Medley, (*errand).playMedley)),
 	Crowding: inCalm((*run).crowdBrokers), Return: inCalm((*run).loseSite), Bursts: func(*run, context.Context) error { return nil },
 }
 

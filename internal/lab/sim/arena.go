@@ -92,21 +92,6 @@ func (a *arena) change(exists bool, edit func(*wire.Cluster)) {
 	a.carry(a.members, func(c *identity.Cluster) bool { return c.Group(arenaName) != nil == exists }, edit)
 }
 
-// await runs a call on a client's loop, and waits for it to end well.
-func (a *arena) await(what string, c *client.Client, call func(done func(error))) {
-	ended := false
-	c.Loop.Post(func() {
-		call(func(err error) {
-			if ended = true; err != nil {
-				a.violate(Progress, "%s: %v", what, err)
-			}
-		})
-	})
-	if !a.runUntil(calmLimit, func() bool { return ended }) {
-		a.violate(Progress, "%s never ended", what)
-	}
-}
-
 func (a *arena) submit(member wire.Seat, op *wire.GroupRequest, done func(*wire.Result)) {
 	c := a.members[member]
 	c.Loop.Post(func() {

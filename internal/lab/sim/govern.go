@@ -74,6 +74,21 @@ func (r *run) carry(admins []*client.Client, carried func(*identity.Cluster) boo
 	})
 }
 
+// await runs a call on a client's loop, and waits for it to end well.
+func (r *run) await(what string, c *client.Client, call func(done func(error))) {
+	ended := false
+	c.Loop.Post(func() {
+		call(func(err error) {
+			if ended = true; err != nil {
+				r.violate(Progress, "%s: %v", what, err)
+			}
+		})
+	})
+	if !r.runUntil(calmLimit, func() bool { return ended }) {
+		r.violate(Progress, "%s never ended", what)
+	}
+}
+
 func describeTopic(id wire.TopicID) *wire.Request {
 	return &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: uint32(id)}}}
 }

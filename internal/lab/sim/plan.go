@@ -61,7 +61,7 @@ type plan struct {
 	relays, producers, workers int
 	topics                     *topicsPlan // nil for most
 	vandal, secrets, strand    bool
-	splits, archives           bool
+	splits, archives, medley   bool
 	late, absent               bool     // these groups
 	matching                   int      // the topics of a group with several, or 0
 	contest                    *contest // nil for most
@@ -237,6 +237,9 @@ func (p *plan) String() string {
 	}
 	if p.ordeal != nil {
 		names = append(names, p.ordeal.name)
+	}
+	if p.medley {
+		names = append(names, medleyName)
 	}
 	return fmt.Sprintf("rules %d, brokers %v, stores %v, lies %v, faults %v for %v, latency %v, %d lanes, %v, checkpoints %d B, retention %d B",
 		p.rules, p.characters, p.stores, p.lies, names, p.storm.Round(time.Millisecond), p.latency.Max.Round(time.Microsecond),

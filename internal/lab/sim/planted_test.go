@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -20,8 +21,13 @@ import (
 // and many seeds. Turn it on before a release. See "Running every planted bug" in journal/decisions/simulator.md.
 var planted = flag.Int("planted", 0, "build each planted bug, and require one of so many seeds to catch it")
 
+type edit struct{ File, Sound, Broken string }
+
 type bug struct {
-	Name, File, Sound, Broken string
+	Name string
+	edit
+	// Also takes out the guards that would mask it.
+	Also []edit
 	// Needs matches the plans of the seeds that can catch it, so that no time goes on the others.
 	Needs string
 	// Test, of Package, is a simulation that is aimed at a bug which no seed has caught.
@@ -30,19 +36,24 @@ type bug struct {
 
 // plant writes the overlay that swaps the bug into a build.
 func (b bug) plant(t *testing.T) (overlay string) {
-	path, err := filepath.Abs(filepath.Join("../..", b.File))
-	source, readErr := os.ReadFile(path)
-	if err := errors.Join(err, readErr); err != nil {
-		t.Fatal(err)
+	dir, replaced := t.TempDir(), map[string]string{}
+	for i, e := range append([]edit{b.edit}, b.Also...) {
+		path, err := filepath.Abs(filepath.Join("../..", e.File))
+		source, readErr := os.ReadFile(cmp.Or(replaced[path], path))
+		if err := errors.Join(err, readErr); err != nil {
+			t.Fatal(err)
+		}
+		if n := strings.Count(string(source), e.Sound); n != 1 {
+			t.Fatalf("%s has %q %d times: bring testdata/planted up to date", e.File, e.Sound, n)
+		}
+		replaced[path] = filepath.Join(dir, fmt.Sprint("broken-", i, ".go"))
+		if err := os.WriteFile(replaced[path], []byte(strings.Replace(string(source), e.Sound, e.Broken, 1)), 0o600); err != nil {
+			t.Fatal(err)
+		}
 	}
-	if n := strings.Count(string(source), b.Sound); n != 1 {
-		t.Fatalf("%s has %q %d times: bring testdata/planted up to date", b.File, b.Sound, n)
-	}
-	broken, overlay := filepath.Join(t.TempDir(), "broken.go"), filepath.Join(t.TempDir(), "overlay.json")
-	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {path: broken}})
-	if err := errors.Join(err,
-		os.WriteFile(broken, []byte(strings.Replace(string(source), b.Sound, b.Broken, 1)), 0o600),
-		os.WriteFile(overlay, replacements, 0o600)); err != nil {
+	overlay = filepath.Join(dir, "overlay.json")
+	replacements, err := json.Marshal(map[string]map[string]string{"Replace": replaced})
+	if err := errors.Join(err, os.WriteFile(overlay, replacements, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	return overlay

@@ -164,6 +164,7 @@ func (r *run) drawSeed() (script func()) {
 	r.planSeating()
 	r.planArchives()
 	r.planSpools()
+	r.planMedley()
 	r.result.Plan = r.plan.String()
 	return r.weatherStorm
 }
@@ -184,6 +185,7 @@ func (r *run) weatherStorm() {
 	r.strand()
 	r.contest()
 	r.ordeal()
+	r.medley()
 }
 
 func (r *run) buildServers(keys *identitytest.Keys) {

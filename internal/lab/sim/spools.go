@@ -179,18 +179,17 @@ func (g *latecomer) settle() {
 	if s := g.spooler(); s != nil && !r.failed() {
 		r.violate(GoesWithItsTopic, "%s still has the deleted topic in its spool", s.Address)
 	}
-	g.forgetTopic()
+	r.forgetTopic(g.topic, "heir")
 }
 
-// forgetTopic has a new topic take the deleted one's room, so that all that follows is judged with a gap in the ids.
-func (g *latecomer) forgetTopic() {
-	r := g.run
-	if c := r.exported.Cluster(); r.failed() || c.Rules() < identity.SeventhRules || len(c.Topic(g.topic).GetLost()) > 0 {
+// forgetTopic has a new topic take a deleted one's room, so that all that follows is judged with a gap in the ids.
+func (r *run) forgetTopic(id wire.TopicID, heirName string) {
+	if c := r.exported.Cluster(); r.failed() || c.Rules() < identity.SeventhRules || len(c.Topic(id).GetLost()) > 0 {
 		return
 	}
-	r.carry(r.admins, func(c *identity.Cluster) bool { return c.Topic(g.topic) == nil }, func(c *wire.Cluster) {
-		heir := &wire.Topic{Id: identity.LastTopic(c) + 1, Name: "heir", Lanes: 1, Readers: everyMember(c)}
-		c.Topics = append(slices.DeleteFunc(c.Topics, func(t *wire.Topic) bool { return t.Name == lateName }), heir)
+	r.carry(r.admins, func(c *identity.Cluster) bool { return c.Topic(id) == nil }, func(c *wire.Cluster) {
+		heir := &wire.Topic{Id: identity.LastTopic(c) + 1, Name: heirName, Lanes: 1, Readers: everyMember(c)}
+		c.Topics = append(slices.DeleteFunc(c.Topics, func(t *wire.Topic) bool { return t.Id == uint32(id) }), heir)
 	})
 	r.result.Fired["topic forgotten"]++
 }
