@@ -10,7 +10,7 @@ import (
 
 // A publication uses up a version, stays in the history for ever, and turns back the sends that are under way.
 const (
-	// A member may make one this often, after a burst.
+	// A member may make one this often, after a burst. From the eighth rules, a second burst is kept for those that follow revocations.
 	publishPeriod = 10 * time.Minute
 	publishBurst  = 16
 	// advanceBytes bounds what a member's keys for topics that do not exist add to the history between two votes.
@@ -39,7 +39,11 @@ func (s *State) publish(r *identity.Request, op *wire.Revoke) *wire.Refusal {
 	}
 	// Only the CA gets this far, so the thief of an admin's key cannot spend the rate.
 	room := s.rooms.of(member)
-	if !Spend(&room.PublishedPaidAt, s.elapsed, publishPeriod, publishBurst*publishPeriod) {
+	spend := func(burst time.Duration) bool {
+		return Spend(&room.PublishedPaidAt, s.elapsed, publishPeriod, burst*publishPeriod)
+	}
+	beyondBurst := !spend(publishBurst)
+	if beyondBurst && (!hasUnusedRevocation(s, member) || !spend(2*publishBurst)) {
 		return wire.Refuse(wire.Refusal_LIMIT, "a member may publish reading keys once in %v, after a burst of %d", publishPeriod, publishBurst)
 	}
 	s.rooms = s.rooms.with(room)
@@ -53,7 +57,7 @@ func (s *State) publish(r *identity.Request, op *wire.Revoke) *wire.Refusal {
 	}
 	refusal := check(member, next.Member(member))
 	if refusal == nil {
-		refusal = payForPublication(s, member)
+		refusal = payForPublication(s, member, beyondBurst)
 	}
 	if refusal == nil {
 		s.enact(&proposal{Request: r}, next)
@@ -62,7 +66,7 @@ func (s *State) publish(r *identity.Request, op *wire.Revoke) *wire.Refusal {
 }
 
 // payForPublication never refuses one that shuts out a revoked reader. Only a vote makes room for more revocations.
-func payForPublication(s *State, id wire.MemberID) *wire.Refusal {
+func payForPublication(s *State, id wire.MemberID, beyondBurst bool) *wire.Refusal {
 	if s.cluster.Rules() < identity.EighthRules {
 		return nil
 	}
@@ -72,16 +76,20 @@ func payForPublication(s *State, id wire.MemberID) *wire.Refusal {
 			added += len(wire.Encode(s.history[i]))
 		}
 	}
-	if added < freeBytes {
+	if added < freeBytes && !beyondBurst {
 		return nil
 	}
-	paid := s.rooms.of(id)
-	if int(paid.PublishedFor) >= len(s.cluster.Member(id).GetRevoked()) {
+	if !hasUnusedRevocation(s, id) {
 		return wire.Refuse(wire.Refusal_LIMIT, "until the next vote, the member may publish reading keys only once for each certificate that it revokes: revoke the reader's, or have any proposal carried")
 	}
+	paid := s.rooms.of(id)
 	paid.PublishedFor++
 	s.rooms = s.rooms.with(paid)
 	return nil
+}
+
+func hasUnusedRevocation(s *State, id wire.MemberID) bool {
+	return s.cluster.Rules() >= identity.EighthRules && int(s.rooms.of(id).PublishedFor) < len(s.cluster.Member(id).GetRevoked())
 }
 
 // publisher returns wire.NoMember for a change that no one member made.

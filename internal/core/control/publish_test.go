@@ -120,6 +120,22 @@ func TestAMemberPublishesOnceInTenMinutesAfterABurst(t *testing.T) {
 	}
 }
 
+func TestOtherPublicationsNeverUseUpThoseThatRevocationsNeed(t *testing.T) {
+	c := keyedChain(newChain())
+	next := byte(1)
+	for ; publish(c, 1, generation(c, next)) == nil; next++ {
+	}
+	for revoked := range 17 {
+		if refusal := do(c, c.Revoke(c.Keys.Credential(1, identity.Reader))).GetRefusal(); refusal != nil {
+			t.Fatal(refusal)
+		}
+		first, second := publish(c, 1, generation(c, next)), publish(c, 1, generation(c, next+1))
+		if next++; first == nil != (revoked < 16) || second.GetCode() != wire.Refusal_LIMIT {
+			t.Fatalf("after %d revocations, it got %v and %v", revoked+1, first, second)
+		}
+	}
+}
+
 func TestAVoteForAnotherReadingKeyDropsWhatWasPublished(t *testing.T) {
 	for voted, kept := range map[byte]int{7: 1, 8: 0} {
 		c := keyedChain(newChain())
