@@ -53,6 +53,7 @@ func TestEvidenceOfMixedTopicsIsToldFromOtherLiesAndOnlyAVoteClearsIt(t *testing
 		"the accused mixed them":   {"cancels", "orders", []string{"bank-3"}},
 		"its witnesses mixed them": {"orders", "cancels", []string{"bank-1", "bank-2"}},
 		"another lie":              {"forged", "orders", nil},
+		"an empty topic's hash":    {"empty", "orders", nil},
 	} {
 		madeup.Run(t, name, func(t *testing.T) {
 			cluster := madeup.Cluster(t, tallytest.Config{
@@ -62,6 +63,7 @@ func TestEvidenceOfMixedTopicsIsToldFromOtherLiesAndOnlyAVoteClearsIt(t *testing
 			ctx, client := t.Context(), cluster.Client(0)
 			conn := sdk.Of(client)
 			chains := map[string][]byte{"orders": firstChain(t, client, "orders"), "cancels": firstChain(t, client, "cancels"), "forged": slices.Repeat([]byte{1}, proof.Size)}
+			chains["empty"] = make([]byte, proof.Size)
 			head := &wire.FalseHead{Topic: 1, Offset: 1, Accused: signedChain(t, cluster, 3, chains[c.accused])}
 			for m := 1; m <= 2; m++ {
 				head.Witnesses = append(head.Witnesses, signedChain(t, cluster, m, chains[c.witnesses]))

@@ -37,9 +37,12 @@ func (c *Conn) FindMixUp(ctx context.Context, e *wire.Evidence) (found MixUp, er
 		}
 		q := &wire.OffsetsQuery{Topic: topic.Id, Time: math.MaxInt64, Chains: true, Lanes: []*wire.LaneRange{{Lane: head.Lane, To: head.Offset}}}
 		reply, err := c.Ask(ctx, &wire.Query{Height: now.Height, Question: &wire.Query_Offsets{Offsets: q}})
-		chains := reply.GetAnswer().GetChains()
-		if err != nil || len(chains) == 0 {
+		// Brokers answer for the nearest offset that the lane has.
+		chains, offsets := reply.GetAnswer().GetChains(), reply.GetAnswer().GetOffsets()
+		if err != nil || len(chains) == 0 || len(offsets) == 0 || offsets[0] > head.Offset {
 			found.Unchecked = append(found.Unchecked, topic.Name)
+			continue
+		} else if offsets[0] < head.Offset {
 			continue
 		}
 		for _, claim := range append([]*wire.HeadClaim{head.Accused}, head.Witnesses...) {

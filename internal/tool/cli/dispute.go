@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -62,7 +63,11 @@ func (a *app) prove() *cobra.Command {
 func noteMixUp(ctx context.Context, c *tallylog.Client, proof []byte) {
 	const fault = "the seventh release could have an honest broker sign one topic's history as another's"
 	_, e, _ := dispute.Decode(proof) // which this program has just encoded
-	switch found, err := blocking.Of(c).FindMixUp(ctx, e); {
+	conn := blocking.Of(c)
+	if conn.Profile.Genesis.Rules() >= identity.EighthRules { // where no broker of that release can have run
+		return
+	}
+	switch found, err := conn.FindMixUp(ctx, e); {
 	case err != nil:
 		note("Run this again before you blame the member, since %s, and the topics could not be compared: %v", fault, err)
 	case found.Topic != "":

@@ -22,3 +22,5 @@ On four real brokers of the seventh release, the fault had `b1` accused. After a
 **Test.** `TestEvidenceOfMixedTopicsIsToldFromOtherLiesAndOnlyAVoteClearsIt`.
 
 **Found by** a model that tested groups of several topics.
+
+**A second look.** A model that wrote none of this had a real liar sign 32 zero bytes, and `prove lie` called that the true history of an empty topic. Brokers answer for the nearest offset that a lane has, and the comparison had not looked at which. It now does, as a case of the same test shows. A cluster that was founded under the eighth rules is given no such excuse at all.
