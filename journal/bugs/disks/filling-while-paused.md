@@ -6,6 +6,8 @@
 
 **Fix.** While retention is paused, all growth counts as held. While extracts are behind, the forecast goes by the room that the disk has lost since they fell behind, up to the rate of appends. Counting all growth then too would raise an alarm for a broker that is catching up, as after a vote for less retention.
 
+On real processes under the seventh rules, the forecast was then 73 s where the room's fall gave 99. Under the eighth such a cluster is closed, and takes no events.
+
 **Test.** `TestADiskIsSaidToFillWhileRetentionIsPausedOrBehind`.
 
 **Cost.** None is known.

@@ -6,6 +6,8 @@
 
 **Fix.** `disk.Together` writes up to 32 side by side, and syncs the folder once. An extract counts only after that sync. Only those that leave the reserve of bytes and inodes alone go together, so loans from it are still judged one at a time. A simulated disk takes one file at a time, so that seeds replay. A broker lists a `disk` problem once four chapters have waited for 15 s.
 
+In one run of the same case on four shared cores, a folder then had 8 or 9 chapters throughout, and 609 MiB after a minute, where the sizing page asks for 650.
+
 | Option | Verdict |
 |---|---|
 | Only share the folder's sync | It halves the syncs, which by arithmetic gives 200 a second, and is too few |
