@@ -167,6 +167,7 @@ func TestFranzClientsKeepEachKeysOrderAcrossASplit(t *testing.T) {
 						r.propose(tallylog.SplitTopic(topic, 6))
 					}
 				}
+				must(0, producer.Flush(t.Context()))(t)
 				eventually(t, "all records are handled", func() bool {
 					mu.Lock()
 					defer mu.Unlock()

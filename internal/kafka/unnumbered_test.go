@@ -190,7 +190,7 @@ func TestARecordWithoutAcknowledgementFollowsItsKeyAtASplit(t *testing.T) {
 func unnumberedAcrossASplit(t *testing.T, send sender) {
 	t.Parallel()
 	const accounts = 8
-	r := newRig(t, tallytest.Config{Lanes: 2}, quietly)
+	r := newRig(t, tallytest.Config{Lanes: 2}) // its log shows what a client was told to send again
 	var mu sync.Mutex
 	var acknowledged []string
 	var failures []time.Time

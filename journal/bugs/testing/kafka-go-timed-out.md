@@ -7,3 +7,13 @@
 **The fix.** Writers in tests that play no faults now wait as long as the tests do. A second reader (a model) found their checks as strict, but a stall of over 10 s no longer fails them. The step is back in its place.
 
 **Found by** CI.
+
+## Tracing the double
+
+A model went back to it, and found no way for the gateway to double such a batch itself.
+
+- **By the code,** a run that is not numbered is handed to a session once. Only a numbered one is ever turned back and sent again. So a second copy needs a second request, and kafka-go makes one only after a broken connection or an error that it retries. Of those errors, only `REQUEST_TIMED_OUT` can be given for a batch that is stored.
+- **With the client's own timeouts,** the test passed 66 times of 66 under the race detector, six at once beside eight busy loops on four cores. No request timed out in those.
+- **With a stall of 12 s,** made by stopping two brokers, it failed in the same way as in CI. The log had four `REQUEST_TIMED_OUT`, and 400 events too many were stored, which is four of kafka-go's batches.
+
+Kafka does the same to a producer that is not idempotent, and the manual says so. What stalled that run of CI is still inferred from the other test's timeout. The test now keeps the gateway's log.
