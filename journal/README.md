@@ -38,6 +38,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [compression](decisions/compression.md) | Producers pack each value with a voted dictionary |
 | [slow-workers](decisions/slow-workers.md) | Workers state their speeds, and lanes move by load |
 | [offered-stalls](decisions/offered-stalls.md) | Sources say whom they keep waiting, and one clock for each late lane decides when it moves |
+| [notice](decisions/notice.md) | A stalled lane's owner may finish its call, and two turns in a row share one budget |
 | [warning-before-a-stall](decisions/warning-before-a-stall.md) | A worker is warned half way to a stall, and then asks every broker |
 | [lagging-brokers](decisions/lagging-brokers.md) | Appends wait for the brokers that consumers need |
 | [appends-give-way](decisions/appends-give-way.md) | Brokers that keep a group waiting ration appends to what it commits |

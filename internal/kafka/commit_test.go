@@ -342,8 +342,13 @@ func TestSlowPollCostsALaneAndItsCommitOnlyPastTheStallAge(t *testing.T) {
 			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 			c := r.join("slow", group)
 			r.standBy()
+			// A lane's first commit may take longer, and a member that has just joined cannot show that the poll is slow.
+			r.fill(0, tallylog.Event{})
+			c.one(0)
+			wantCode(t, c.commit(1), nil)
+			time.Sleep(10 * time.Second)
 			kept := true
-			for offset := int64(0); kept && offset < 5; offset++ {
+			for offset := int64(1); kept && offset < 6; offset++ {
 				r.fill(0, tallylog.Event{})
 				c.one(offset)
 				time.Sleep(poll)

@@ -1,6 +1,6 @@
 # Blaming a worker only for what it was offered
 
-From the seventh rules, one judge decides when a lane is taken from its owner (`core/group/stall`). The three earlier ones stay frozen, for replay.
+From the seventh rules, one judge decides when a lane is taken from its owner (`core/group/stall`). The three earlier ones stay frozen, for replay. The eighth rules [change its notice and some excuses](notice.md).
 
 ## The problem
 

@@ -27,7 +27,7 @@ func TestTheLogsSayWhyALaneStalled(t *testing.T) {
 	c.Await("it loses the lane", 10*time.Second, func() bool { return len(hung.losses) > 0 })
 	for _, line := range []string{
 		`WARN msg="a lane of the worker has stalled" reason="it waited longest for the handler" .*s for the handler" sources="0: .*sent \d+ to \d+`,
-		`msg="a lane has stalled" .* reviews="age 2\.\ds, clock .*; age \d\.\ds, clock 5\.\ds, \d+ offered"`,
+		`msg="a lane has stalled" .* reviews="age 2\.\ds, clock .*; age \d\.\ds, clock [56]\.\ds, \d+ offered"`,
 		`msg="a lane that was read here has stalled" .* waits_for="(a new event|its turn)"`,
 	} {
 		if !regexp.MustCompile(line).Match(text.Bytes()) {

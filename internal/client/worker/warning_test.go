@@ -47,7 +47,7 @@ func TestAWarningAddsNoSourceForAHungCall(t *testing.T) {
 	hung := c.settle(3)[0]
 	c.RunFor(45 * time.Second)
 	hung.handle = slowOnce(hung.anyLane(), time.Minute)
-	c.Await("it loses the lane", 8*time.Second, func() bool {
+	c.Await("it loses the lane", 10*time.Second, func() bool {
 		if spares := hung.process.Loop.Measures().Snapshot().Value(fetch.SparesGauge); spares > 0 {
 			t.Fatalf("it has %v spare sources", spares)
 		}

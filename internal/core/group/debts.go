@@ -50,15 +50,14 @@ func (gs *Groups) noteDebts(env Env, seat wire.Seat, until int64, encoded []byte
 		g, recent := s.group, lengthened(debt.Recent, len(debt.Lanes))
 		for i, name := range debt.Lanes {
 			l, exists := strandNamed(g, wire.Strand(name))
-			if !exists || l.whole.Owner != s.Id {
+			if !exists || l.whole.Owner != s.Id || env.eighthRules() && l.finished() {
 				continue
 			}
 			if owed[g] == nil {
 				owed[g] = map[uint32]bool{}
 			}
 			owed[g][s.Peer.Member] = true
-			// An owner that has yet to commit what it was sent a while ago is not waiting for this source.
-			counts := l.Committed <= debt.Offsets[i] && debt.Offsets[i]-l.Committed <= recent[i]
+			counts := l.awaits(env, debt.Offsets[i], recent[i])
 			if counts {
 				state(&l.whole.OwedUntil)
 			}
@@ -77,6 +76,15 @@ func (gs *Groups) noteDebts(env Env, seat wire.Seat, until int64, encoded []byte
 			g.LastWords[seat] = 0
 		}
 	}
+}
+
+// awaits reports whether a strand's owner is waiting for a source that has yet to send an offset, and has lately sent so many before it.
+// One that has yet to commit what it was sent earlier is not. The statement is a moment old, so the source may since have sent as many again.
+func (s strand) awaits(env Env, offset, recent uint64) bool {
+	if !env.eighthRules() {
+		return s.Committed <= offset && offset-s.Committed <= recent
+	}
+	return s.Committed < s.end(env) && max(s.Committed, offset)-min(s.Committed, offset) <= recent
 }
 
 // stands reports whether what a broker stated of a group still counts.

@@ -54,7 +54,6 @@ func ofMember(members ...uint32) func(uint32, *wire.GroupLaneState) bool {
 // Member 6 commits nothing, and the others keep up.
 func TestALaneStaysOnlyIfAnHonestBrokerWithholdsItsNextEvent(t *testing.T) {
 	t.Parallel()
-	const forGood = 2 * time.Minute
 	liars, three := []wire.MemberID{5, 6}, []wire.MemberID{0, 1, 2}
 	for name, test := range map[string]struct {
 		statements  func(*crowd)
@@ -63,7 +62,7 @@ func TestALaneStaysOnlyIfAnHonestBrokerWithholdsItsNextEvent(t *testing.T) {
 		"no broker says anything":             {func(*crowd) {}, 5 * time.Second, 6500 * time.Millisecond},
 		"f brokers owe it events":             {func(c *crowd) { c.owe(liars, 0, ofMember(6)) }, 5 * time.Second, 6500 * time.Millisecond},
 		"f brokers owe every member events":   {func(c *crowd) { c.owe(liars, 0, ofMember(0, 1, 2, 3, 4, 5, 6)) }, 5 * time.Second, 6500 * time.Millisecond},
-		"f+1 brokers owe it events":           {func(c *crowd) { c.owe(three, 0, ofMember(6)) }, forGood, forGood},
+		"f+1 brokers owe it events":           {func(c *crowd) { c.owe(three, 0, ofMember(6)) }, 80 * time.Second, 90 * time.Second},
 		"it has yet to commit what they sent": {func(c *crowd) { c.owe(three, 1, ofMember(6)) }, 5 * time.Second, 6500 * time.Millisecond},
 		"one owes it, and others only f members": {func(c *crowd) {
 			c.owe(three[:1], 0, ofMember(6))
@@ -79,17 +78,17 @@ func TestALaneStaysOnlyIfAnHonestBrokerWithholdsItsNextEvent(t *testing.T) {
 			t.Parallel()
 			c := newFleet(t, 64, 1, 1, 1, 1, 1, 1, 1)
 			c.of(6)[0].habit = idle
-			if after := c.firstTaking(forGood, func() { test.statements(c) }); after < test.least || after > test.most {
+			if after := c.firstTaking(2*time.Minute, func() { test.statements(c) }); after < test.least || after > test.most {
 				t.Errorf("a lane was taken after %v", after)
 			}
 		})
 	}
 }
 
-// Sources send member 6 an event a block in each lane, of which the last 20 are recent.
+// Sources send member 6 an event a block in each lane, of which the last 20 are recent. A prompt owner is ahead of their statements.
 func TestALaneThatTricklesStaysOnlyIfItsOwnerCommitsWhatItWasSent(t *testing.T) {
 	t.Parallel()
-	for trails, stays := range map[int64]bool{0: true, 15: true, 30: false, -5: false} {
+	for trails, stays := range map[int64]bool{0: true, 15: true, 30: false, -5: true, -30: false} {
 		c := newFleet(t, 64, 1, 1, 1, 1, 1, 1, 1)
 		owner, from, began := c.of(6)[0], int64(c.ends[0]), c.env.Height
 		sent := func() int64 { return from + int64(c.env.Height-began) }
@@ -106,6 +105,52 @@ func TestALaneThatTricklesStaysOnlyIfItsOwnerCommitsWhatItWasSent(t *testing.T) 
 		if stays != (after == time.Minute) || !stays && after > 10*time.Second {
 			t.Errorf("with commits %d behind the sources, a lane was taken after %v", trails, after)
 		}
+	}
+}
+
+// Two members have found a way to make honest brokers owe them events, and try what else they can.
+func TestFalseDebtsCostOnlyTime(t *testing.T) {
+	t.Parallel()
+	for name, trick := range map[string]func(c *crowd, since time.Duration){
+		"they commit nothing": func(*crowd, time.Duration) {},
+		"they gain now and then": func(c *crowd, since time.Duration) {
+			for _, a := range c.of(5, 6) {
+				if a.habit = idle; since%(20*time.Second) > 15*time.Second {
+					a.habit = atMost(4 * usualRate)
+				}
+			}
+		},
+		"they pass their lanes on": func(c *crowd, since time.Duration) {
+			if a := c.of(5, 6)[0]; since > 0 && since%(30*time.Second) == 0 {
+				c.bury(a)
+				c.add(a.peer.Member, idle)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, since := newFleet(t, 28, 1, 1, 1, 1, 1, 1, 1), time.Duration(0)
+			for _, a := range c.of(5, 6) {
+				a.habit = idle
+			}
+			for ; since < 6*time.Minute; since += 500 * time.Millisecond {
+				trick(c, since)
+				c.owe([]wire.MemberID{0, 1, 2}, 0, ofMember(5, 6))
+				if c.run(500 * time.Millisecond); c.worstLag() > 100*time.Second {
+					t.Fatalf("after %v, an event has waited %v", since, c.worstLag())
+				}
+			}
+		})
+	}
+}
+
+func TestDebtsToMostMembersExcuseThemForGood(t *testing.T) {
+	c := newFleet(t, 28, 1, 1, 1, 1, 1, 1, 1)
+	for _, a := range c.of(0, 1, 2, 3, 4) {
+		a.habit = idle
+	}
+	if after := c.firstTaking(4*time.Minute, func() { c.owe([]wire.MemberID{0, 1, 2}, 0, ofMember(0, 1, 2, 3, 4)) }); after < 4*time.Minute {
+		t.Errorf("a lane was taken after %v", after)
 	}
 }
 
@@ -281,6 +326,62 @@ func TestAHungWorkerLosesItsLanesToItsColleagues(t *testing.T) {
 				t.Errorf("once it is well it has %v, and the penalties are %v", c.grants(hung.client), c.describe().Penalties)
 			}
 		})
+	}
+}
+
+// The colleague goes round its lanes in 6 s, so it is always late with most of them.
+func TestAHungWorkerLosesItsLanesToAColleagueThatIsLateButAdvances(t *testing.T) {
+	t.Parallel()
+	c := newFleet(t, 60, 2)
+	c.setHabit(func(lane uint32, committed, end uint64) (uint64, bool) {
+		if c.env.Height/2%30 == uint64(lane/2) {
+			return end, true
+		}
+		return committed, true
+	})
+	c.run(20 * time.Second)
+	hung := c.actors[0]
+	hung.habit = stuck()
+	if c.run(3 * time.Duration(c.config().StallAge)); len(c.grants(hung.client)) > 0 {
+		t.Errorf("it still has %d lanes", len(c.grants(hung.client)))
+	}
+}
+
+// Each call takes 0.8 s, and so the speed that a worker states is what its few lanes get.
+func TestAWorkerWithLongCallsRegainsItsLanesAfterAStall(t *testing.T) {
+	t.Parallel()
+	c := newFleet(t, 64, 2)
+	stalled := c.actors[0]
+	stalled.habit = stuck()
+	if c.run(15 * time.Second); len(c.grants(stalled.client)) > 0 {
+		t.Fatal("it kept a lane")
+	}
+	for _, a := range c.actors {
+		a.habit = c.inCalls(800*time.Millisecond, 100*usualRate)
+	}
+	for range 2 * 60 {
+		c.stateSpeeds(128)
+		stalled.pace = wire.Encode(&wire.Pace{Speed: uint64(1+len(c.grants(stalled.client))) * usualRate * perLane})
+		c.run(time.Second)
+	}
+	c.wantEven()
+}
+
+// The owner's backlog is nobody's fault, and a member that has yet to get a lane does not show otherwise.
+func TestAJoinInABurstTakesNoLaneFromTheOwner(t *testing.T) {
+	t.Parallel()
+	for joins := time.Second; joins < 4*time.Second; joins += 300 * time.Millisecond {
+		c := newFleet(t, 8, 1)
+		clear(c.rates)
+		c.actors[0].habit = c.inCalls(2*time.Second, 125)
+		for number := range c.ends {
+			c.ends[number] += 3750
+		}
+		c.run(joins)
+		c.add(1, c.inCalls(2*time.Second, 250))
+		if c.run(time.Minute); c.moves(wire.Cause_CAUSE_STALL)+c.moves(wire.Cause_CAUSE_DEADLINE) > 0 {
+			t.Errorf("after a join at %v, lanes were taken", joins)
+		}
 	}
 }
 

@@ -92,6 +92,11 @@ func (g *group) limits(env Env) []int {
 			limits[member] = min(int(s.Limit)+max(1, len(g.Lanes)/stepLanes)*(1<<steps-1), len(g.Lanes))
 		}
 	}
+	for _, l := range g.Lanes { // one that is asked back is planned for another, but stays until its notice ends
+		if l.Moving == wire.Cause_CAUSE_STALL && env.eighthRules() && limits[l.Member] != assign.Unlimited {
+			limits[l.Member] = max(limits[l.Member]-1, 0)
+		}
+	}
 	return limits
 }
 

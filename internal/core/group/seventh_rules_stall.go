@@ -16,19 +16,27 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 	forgetOldDebts(g, env)
 
 	review := stall.Review{
-		Now: env.Elapsed, Passed: f.passed, Period: reviewPeriod, StallAge: stallAge, Faulty: g.mayStall(env), AfterOutage: env.Elapsed < g.CaughtUpAt,
+		Now: env.Elapsed, Passed: f.passed, Period: reviewPeriod, StallAge: stallAge, Notice: stall.Notice(g.config(env)),
+		Faulty: g.mayStall(env), AfterOutage: env.Elapsed < g.CaughtUpAt, SeventhRules: !env.eighthRules(),
 	}
 	for member, workers := range c.workers {
-		review.Members = append(review.Members, stall.Member{Workers: workers, HeldBack: g.heldBack(env, uint32(member))})
+		review.Members = append(review.Members, stall.Member{Workers: workers, Since: env.Elapsed, HeldBack: g.heldBack(env, uint32(member))})
+	}
+	for _, w := range g.Workers {
+		m := &review.Members[w.Peer.Member]
+		m.Since = min(m.Since, w.JoinedAt)
 	}
 	lanes, works := make([]stall.Lane, len(g.Lanes)), make([]bool, len(g.Standings))
 	for number, l := range g.Lanes {
 		works[l.Member] = works[l.Member] || l.Owner != 0 && advancedSinceGrant(l)
+		if f.committed[number] > 0 && env.eighthRules() {
+			l.AdvancedAt = env.Elapsed
+		}
 		owner := g.session(l.Owner)
 		lanes[number] = stall.Lane{
-			Limited: owner != nil && owner.Proven > 0,
-			Clock:   l.Clock, Worker: l.Owner, Member: int(l.Member), WorkerSince: l.OwnerSince, MemberSince: l.MemberSince,
-			Vacant: l.Owner == 0 && g.moves[strandAt(g, 0, number).name] == nil, Asked: l.Moving == wire.Cause_CAUSE_STALL, InTurns: len(l.Turns) > 0, Offer: offerOf(g, env, l),
+			Limited: owner != nil && owner.Proven > 0, Fresh: !advancedSinceGrant(l),
+			Clock: l.Clock, Worker: l.Owner, Member: int(l.Member), WorkerSince: l.OwnerSince, MemberSince: l.MemberSince, AdvancedAt: l.AdvancedAt,
+			Vacant: l.Owner == 0 && g.moves[strandAt(g, 0, number).name] == nil, Asked: l.Moving == wire.Cause_CAUSE_STALL, Turns: len(l.Turns), Offer: offerOf(g, env, l),
 			Age: age(env, l), Lag: lag(env, l), Backlog: backlog(l), Arrived: f.arrived[number],
 			Committed: f.committed[number], Load: l.Load, Progress: l.Progress,
 		}
@@ -40,6 +48,7 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 	if env.eighthRules() {
 		reviewWarnings(g, env, findings)
 	}
+	halted := haltedWorkers(env, lanes, findings, c)
 	for number, found := range findings {
 		l := g.Lanes[number]
 		l.Clock = lanes[number].Clock
@@ -48,7 +57,7 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 		switch {
 		case found.Finding < stall.Slipping:
 		case !c.othersPresent(l.Member):
-			takeForColleague(g, env, number, found.Grace, c)
+			takeForColleague(g, env, number, found.Notice, halted, c)
 		case found.Finding == stall.Queued:
 			if l.Moving == wire.Cause_CAUSE_NONE { // a slow worker hands it over, and a hostile one must or stall
 				g.askToGiveUp(env, l, wire.Cause_CAUSE_LOAD)
@@ -59,7 +68,7 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 				v.late, v.overdue = true, v.overdue+oneIf(age(env, l) >= stallAge)
 			}
 			if found.Finding == stall.Stalled {
-				takeStalled(g, env, number, found.Grace)
+				takeStalled(g, env, number, found.Notice)
 			}
 			if found.Finding == stall.Stalled && !found.Innocent {
 				v.lost, v.blamed = true, losesAgain(g, env, l.Member) || !found.Few || v.blamed
@@ -112,8 +121,8 @@ func preferOtherMembers(g *group, env Env, p *assign.Problem, orphans []int) {
 
 // passClock is for a lane that is about to be granted to a member. Its last member stays in line unless it let the
 // lane slip, or hostile ones could use up the honest ones' turns by joining.
-func passClock(l *wire.GroupLaneState, to uint32, stallAge int64) {
-	if l.Clock != nil && !stall.Pass(l.Clock, stallAge) && len(l.Turns) > 0 {
+func passClock(env Env, l *wire.GroupLaneState, to uint32, stallAge int64) {
+	if l.Clock != nil && !stall.Pass(l.Clock, stallAge, !env.eighthRules()) && len(l.Turns) > 0 {
 		l.Turns = append(slices.DeleteFunc(l.Turns, func(member uint32) bool { return member == l.Member }), to)
 	}
 }
@@ -128,40 +137,55 @@ func losesAgain(g *group, env Env, member uint32) bool {
 	return env.Elapsed-s.LostAt > g.config(env).StallAge || g.heldBack(env, member) && s.Offence != wire.Offence_OFFENCE_LOST_LANE
 }
 
-// takeStalled starts a handoff whose deadline has all but passed, since the owner has had its time.
-func takeStalled(g *group, env Env, number int, grace int64) {
+// takeStalled starts a handoff whose deadline is the end of the notice.
+func takeStalled(g *group, env Env, number int, notice int64) {
 	l := g.Lanes[number]
 	g.all.stalls = append(g.all.stalls, g.spells.explain(g, number))
 	g.askToGiveUp(env, l, wire.Cause_CAUSE_STALL)
-	l.MovingSince = min(l.MovingSince, env.Elapsed-max(0, deadline(g.config(env), l.Moving)-grace))
+	l.MovingSince = min(l.MovingSince, env.Elapsed-max(0, deadline(g.config(env), l.Moving)-notice))
 	l.Target = 0
 	if !g.firstRoundOfParticipants(env, l) {
 		stall.Take(l.Clock)
 	}
-	if grace == 0 {
+	if notice == 0 {
 		g.session(l.Owner).Taken++
 		g.vacate(env, number, wire.Cause_CAUSE_DEADLINE)
 	}
 }
 
-// takeForColleague passes a lane on within a group's only member, if another of its workers keeps up.
-// An owner that is late with most of its lanes rests, or evening out the counts would give it others.
-func takeForColleague(g *group, env Env, number int, grace int64, c census) {
+// haltedWorkers has those that can take no colleague's lane. Under the seventh rules, it is enough to be late with most lanes.
+func haltedWorkers(env Env, lanes []stall.Lane, findings []stall.Verdict, c census) map[uint64]bool {
+	halted := map[uint64]bool{}
+	for number, found := range findings {
+		worker := lanes[number].Worker
+		if found.Halted || !env.eighthRules() && 2*c.holdings[worker].late > c.holdings[worker].lanes {
+			halted[worker] = true
+		}
+	}
+	return halted
+}
+
+// takeForColleague passes a lane on within a group's only member, if another of its workers has not halted.
+// An owner that has halted rests, or evening out the counts would give it others.
+func takeForColleague(g *group, env Env, number int, notice int64, halted map[uint64]bool, c census) {
 	l := g.Lanes[number]
-	keepsUp := func(worker uint64) bool { return 2*c.holdings[worker].late <= c.holdings[worker].lanes }
 	place := slices.IndexFunc(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Id == l.Owner })
 	colleagues := slices.DeleteFunc(slices.Concat(g.Workers[place+1:], g.Workers[:place]), func(w *wire.GroupWorkerState) bool {
-		return w.Leaving || w.Unheard || !keepsUp(w.Id)
+		return w.Leaving || w.Unheard || halted[w.Id]
 	})
 	if len(colleagues) == 0 {
 		return
 	}
 	heir := colleagues[0]
-	if owner := g.Workers[place]; !keepsUp(owner.Id) && c.holdings[owner.Id].late > 1 {
+	if owner := g.Workers[place]; halted[owner.Id] && c.holdings[owner.Id].late > 1 {
 		heir = colleagues[number%len(colleagues)]
-		g.rest(env, &burden{GroupWorkerState: owner, speed: max(owner.Pace.GetSpeed(), Standstill)})
+		speed := uint64(Standstill)
+		if !env.eighthRules() {
+			speed = max(owner.Pace.GetSpeed(), speed)
+		}
+		g.rest(env, &burden{GroupWorkerState: owner, speed: speed})
 	}
-	takeStalled(g, env, number, grace)
+	takeStalled(g, env, number, notice)
 	l.Target = heir.Id
 }
 

@@ -206,11 +206,13 @@ func TestEvenOneStalledLaneMovesInTheEnd(t *testing.T) {
 	c := newCrowd(newFixture(t, 8), 7, 6)
 	c.add(6, idle)
 	stallAge := time.Duration(c.config().StallAge)
-	for range patience * stallAge / blockPeriod {
+	// A member that is held back gets a lane to try now and then, so this ends once it has lost the latest.
+	for since := time.Duration(0); since < patience*stallAge || c.held(6) > 0; since += blockPeriod {
 		if c.step(); c.worstLag() > 2*stallAge {
 			t.Fatalf("an event has waited %v", c.worstLag())
 		}
 	}
+	c.run(2 * blockPeriod)
 	if c.timely() < 1 || len(c.describe().Penalties) != 1 {
 		t.Errorf("%.2f of lanes are on time, with penalties %v", c.timely(), c.describe().Penalties)
 	}

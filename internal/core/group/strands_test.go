@@ -20,11 +20,12 @@ type twoEnds [2]ends
 func (twoEnds) Start(lane.ID) uint64    { return 0 }
 func (e twoEnds) End(id lane.ID) uint64 { return e[id.Topic-1][id.Number] }
 
-// ownerOfTwoTopics has both of their two lanes in epoch 1. Each strand ends at 100.
-func ownerOfTwoTopics(t *testing.T) (f *fixture, e twoEnds, owner *client) {
+// ownerOfTwoTopics has both of their two lanes in epoch 1. Each strand ends at 100, and the group may have an end of its own in each.
+func ownerOfTwoTopics(t *testing.T, until ...uint64) (f *fixture, e twoEnds, owner *client) {
 	f = newFixture(t, 2, func(c *wire.Cluster) {
 		c.Topics = append(c.Topics, &wire.Topic{Id: uint32(refunds), Name: "refunds", Lanes: 2, Writers: c.Topics[0].Writers, Readers: c.Topics[0].Readers})
 		c.Groups[0].Topic, c.Groups[0].MoreTopics = lane.Topics{identitytest.TopicID, refunds}.Wire()
+		c.Groups[0].Bounds = wire.Encode(&wire.GroupBounds{Until: until})
 	})
 	e = twoEnds{{100, 100}, {100, 100}}
 	f.env.Lanes = e
@@ -116,6 +117,46 @@ func TestAnOwnerThatStarvesOneTopicLosesTheLane(t *testing.T) {
 		}
 	}
 	t.Errorf("it still has %v", f.lanes()[kept])
+}
+
+// release lets go of a lane, with its strands where they are.
+func release(f *fixture, owner *client, number uint32) {
+	l := f.lanes()[number]
+	first, second := strandTo(0, number, l.Committed), strandTo(1, number, l.More[0].Committed)
+	first.Epoch, second.Epoch, first.Release, second.Release = l.Epoch, l.Epoch, true, true
+	f.commit(owner, f.vouched(owner, first, second))
+	f.block()
+}
+
+func TestALaneThatBeginsPastItsEndInOneTopicCanBeHandedOver(t *testing.T) {
+	f, _, owner := ownerOfTwoTopics(t, 100, 100, 3, 100)
+	f.lanes()[0].More[0].Committed = 10 // as a group's start would have it
+	for epoch := uint64(2); epoch <= 3; epoch++ {
+		if release(f, owner, 0); f.lanes()[0].Epoch != epoch {
+			t.Fatalf("the lane is %v", f.lanes()[0])
+		}
+	}
+	further := strandTo(1, 0, 11)
+	further.Epoch = 3
+	if result, _ := f.commit(owner, f.vouched(owner, further)); result.Lanes[0].Code != wire.LaneVerdict_PAST_END {
+		t.Errorf("a commit further past the end got %v", result)
+	}
+}
+
+// Retention may remove such a strand's next event, which no source can then send.
+func TestADebtOfAStrandWithNothingToCommitExcusesNoLane(t *testing.T) {
+	for name, until := range map[string]uint64{"it is finished": 100, "it has caught up": 200} {
+		f, e, owner := ownerOfTwoTopics(t, 100, 100, until, until)
+		f.commit(owner, f.vouched(owner, strandTo(1, 0, 100)))
+		if until == 100 {
+			e[1][0] += 50
+		}
+		debt := &wire.Debt{Worker: owner.id, Lanes: []uint32{uint32(lane.Strand(1, 0))}, Offsets: []uint64{100}}
+		c := &crowd{fixture: f}
+		if c.state([]wire.MemberID{0, 1, 2}, wire.Encode(&wire.Debts{Workers: []*wire.Debt{debt}})); f.lanes()[0].Owner != owner.id || f.lanes()[0].OwedUntil != nil {
+			t.Errorf("%s, and the lane is %v", name, f.lanes()[0])
+		}
+	}
 }
 
 func TestRetentionWaitsForEachTopicsOwnOffset(t *testing.T) {

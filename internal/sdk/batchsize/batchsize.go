@@ -1,4 +1,5 @@
 // Package batchsize chooses how many events each call of a handler gets, from how long earlier calls took.
+// The argument is in journal/decisions/notice.md.
 package batchsize
 
 import (
@@ -7,41 +8,56 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/group/stall"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 const (
 	// firstBatch is the limit of a worker that has yet to time a call.
 	firstBatch = 32
-	// mostGrowth bounds how far a limit is raised on the evidence that more events took no longer.
+	// mostGrowth bounds a limit by the largest recent call, since the next events may be dearer.
 	mostGrowth = 8
-	// One in probeEvery calls that a limit holds down has another size. Only that
-	// can tell slow events from a handler that has become slower whatever it is given.
-	probeEvery = 8
+	// keptCalls is how many of a lane's latest calls count.
+	keptCalls = 8
 )
 
-// BriefCall is how long a call should take, so that it ends in the time that its owner has to hand a lane over.
-// For a lane that has stalled, that is a fifth of the stall age.
-func BriefCall(g *wire.Group) time.Duration {
-	return time.Duration(min(g.GetStallAge()/8, g.GetHandoffDeadline()/2))
+// Budget is how long calls may be, so that one ends in the time that its owner has to hand a lane over.
+type Budget struct {
+	// Call is for a whole one.
+	Call time.Duration
+	// Events is what those may add beside a long fixed time, or most of the handler's time would go on that.
+	Events time.Duration
+}
+
+// BudgetOf is for a group under some rules. Before the eighth, a stalled lane's owner has only a fifth of the stall age.
+func BudgetOf(g *wire.Group, rules identity.Rules) Budget {
+	if rules < identity.EighthRules {
+		brief := time.Duration(min(g.GetStallAge()/8, g.GetHandoffDeadline()/2))
+		return Budget{brief * 3 / 2, 4 * brief}
+	}
+	notice := time.Duration(stall.Notice(g))
+	return Budget{notice * 2 / 3, notice / 3}
 }
 
 // Limits keeps a worker's calls short enough to finish. A call that is cut off commits nothing, so
 // a lane whose full batches take too long would pass from worker to worker. Any goroutine may use it.
 type Limits struct {
 	mu     sync.Mutex
-	lanes  map[uint32]batchSize
-	latest int // the limit last found, which a lane has until its first call; zero before any
-	// misled is set by a cut, which shows that quick events say little of the next ones. Limits then only double.
-	misled bool
+	lanes  map[lane.ID]*size
+	latest map[wire.TopicID]int // the limit last found, which a lane has until its first call
 }
 
-// batchSize is what a lane's calls have shown.
-type batchSize struct {
-	most int
-	// The last call, and the one before it of at least twice or at most half its size, if there is one.
-	last, other timedCall
-	held        int // calls that were as large as allowed, since the limit last doubled
+// size is what a lane's calls have shown.
+type size struct {
+	most   int
+	fixed  time.Duration        // the part of a call that fewer events would not save
+	recent [keptCalls]timedCall // the latest first, and then empty ones
+	// deadline is how long a call ran before it failed, or 0. It is a guess, so it rises with each success.
+	deadline time.Duration
+	// cutEnd is that of a call that was cut off, or 0. Quick events then say little of the next ones, so the limit only doubles.
+	cutEnd uint64
 }
 
 type timedCall struct {
@@ -49,100 +65,140 @@ type timedCall struct {
 	took   time.Duration
 }
 
-func (c timedCall) differsFrom(other timedCall) bool {
-	return max(c.events, other.events) >= 2*min(c.events, other.events)
+// Most returns how many events a lane's call from an offset may have.
+func (s *Limits) Most(id lane.ID, offset uint64) (most int) {
+	s.with(id, func(z *size) {
+		// If another worker got past the events that were cut off, the call may only have hung.
+		if z.cutEnd > 0 && offset >= z.cutEnd && z.recent[0].events == 0 {
+			*z = size{most: firstBatch}
+		}
+		most = z.most
+	})
+	return most
 }
 
-// Most returns how many events a lane's next call may have.
-func (s *Limits) Most(lane uint32) int {
+// with runs f on a lane's size, under the lock.
+func (s *Limits) with(id lane.ID, f func(*size)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.of(lane).next()
-}
-
-func (s *Limits) of(lane uint32) batchSize {
-	size := s.lanes[lane]
-	size.most = cmp.Or(size.most, s.latest, firstBatch)
-	return size
-}
-
-func (s *Limits) set(lane uint32, size batchSize) {
 	if s.lanes == nil {
-		s.lanes = map[uint32]batchSize{}
+		s.lanes, s.latest = map[lane.ID]*size{}, map[wire.TopicID]int{}
 	}
-	s.lanes[lane] = size
+	if s.lanes[id] == nil {
+		s.lanes[id] = &size{most: cmp.Or(s.latest[id.Topic], firstBatch)}
+	}
+	f(s.lanes[id])
 }
 
 // Handled takes a call that succeeded.
-func (s *Limits) Handled(lane uint32, events int, took, brief time.Duration) {
-	call := timedCall{events, took}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	size := s.of(lane)
-	before, full := size.most, call.events >= size.next()
-	if call.differsFrom(size.last) {
-		size.other = size.last
-	}
-	size.last = call
-	if size.most = size.limit(brief); s.misled {
-		size.most = min(size.most, max(before, 2*call.events))
-	}
-	if size.most >= 2*before {
-		size.held = 0
-	} else if full {
-		size.held++
-	}
-	s.set(lane, size)
-	s.latest = size.most
+func (s *Limits) Handled(id lane.ID, events int, took time.Duration, budget Budget) {
+	s.with(id, func(z *size) {
+		z.note(timedCall{events, took}, budget)
+		s.latest[id.Topic] = z.most
+	})
 }
 
-// CutOff has every lane start again from one event. Where a call is known to
-// be long whatever its size, that would cost much and save nothing, so only this lane's batches are halved.
-func (s *Limits) CutOff(lane uint32, events int, brief time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	size := s.of(lane)
-	if fixed, _ := size.split(); fixed > brief {
-		size.most, size.held = max(events/2, 1), 0
-		s.set(lane, size)
-		return
-	}
-	s.lanes, s.latest, s.misled = nil, 1, true
+// Failed halves a lane's batches, since the handler may have a deadline of its own.
+func (s *Limits) Failed(id lane.ID, events int, took time.Duration) {
+	s.with(id, func(z *size) {
+		z.most, z.deadline, z.cutEnd = max(events/2, 1), took, 0
+		clear(z.recent[:])
+	})
 }
 
-func (b batchSize) next() int {
+// CutOff has a lane start again from one event, unless its calls are known to be long whatever their size.
+func (s *Limits) CutOff(id lane.ID, offset uint64, events int, budget Budget) {
+	s.with(id, func(z *size) {
+		clear(z.recent[:])
+		if z.most, z.cutEnd = 1, offset+uint64(events); z.fixed > budget.Call {
+			z.most = max(events/2, 1)
+		}
+	})
+}
+
+func (z *size) note(call timedCall, budget Budget) {
+	if z.recent[0].events > 0 && call.took > 2*z.fit().time(call.events)+budget.Call/4 { // the handler has changed
+		clear(z.recent[:])
+	}
+	copy(z.recent[1:], z.recent[:])
+	z.recent[0] = call
+	l := z.fit()
+	z.fixed = l.fixed
+	if z.deadline += z.deadline / 64; z.deadline <= call.took || z.deadline > 2*budget.Call {
+		z.deadline = 0
+	} else {
+		budget = Budget{min(budget.Call, z.deadline*3/4), min(budget.Events, z.deadline/4)}
+	}
+	allowed := max(time.Duration(float64(budget.Call)/l.margin)-l.fixed, min(2*l.fixed, budget.Events))
+	// The nearer the sizes that were compared, the more easily chance passes for a fixed time.
+	sure := float64(l.largest) * float64(budget.Call) / (l.margin * float64(l.time(l.largest)+1))
+	growth := mostGrowth
+	if z.cutEnd > 0 {
+		growth = 2
+	}
+	most := int(min(float64(allowed)/l.each, max(sure, float64(l.largest)*max(l.ratio, 2)), float64(growth*l.largest), math.MaxInt32))
 	switch {
-	case b.held%probeEvery != 1:
-		return b.most
-	case b.most == 1:
-		return 2
+	// A wait for a connection grows with the events that wait, and so can pass for their cost.
+	case call.events < z.most && call.took < budget.Call*3/2:
+		if most = max(most, min(z.most, 2*l.largest)); z.recent[keptCalls/2].events == 0 {
+			most = max(most, z.most)
+		}
+	// Only a call of another size can tell slow events from a handler that is slow whatever it is given.
+	case l.ratio == 0 && most < 2*call.events && call.events == 1:
+		most = 2
+	case l.ratio == 0 && most < 2*call.events:
+		most = min(most, call.events/4)
 	}
-	return max(b.most/mostGrowth, 1)
+	z.most = max(most, 1)
 }
 
-// split returns the larger of the lane's two calls, and the part of its time that fewer events would not save.
-// Without two calls that one handler could have made, all time is put down to the events of the last.
-func (b batchSize) split() (fixed time.Duration, large timedCall) {
-	small, large := b.other, b.last
-	if small.events > large.events {
-		small, large = large, small
-	}
-	if small.events == 0 || !small.differsFrom(large) || small.took > 2*large.took {
-		return 0, b.last
-	}
-	each := max(large.took-small.took, 0) / time.Duration(large.events-small.events)
-	return max(large.took-each*time.Duration(large.events), 0), large
+// line is the time of a call by its size.
+type line struct {
+	fixed   time.Duration
+	each    float64 // nanoseconds
+	margin  float64 // how many times as long a call may take
+	largest int
+	ratio   float64 // of the sizes that it rests on, or 0 if the calls were alike
 }
 
-// limit is how many events add only a brief time to a call. Beside a long
-// fixed time they may add more, or most of the handler's time would go on that.
-func (b batchSize) limit(brief time.Duration) int {
-	fixed, large := b.split()
-	within := func(allowed, took time.Duration) float64 {
-		return float64(large.events) * float64(allowed) / float64(max(took, 1))
+func (l line) time(events int) time.Duration { return l.fixed + time.Duration(l.each*float64(events)) }
+
+// fit draws a line through the mean of the recent calls that are over half as large as the largest, and that of the rest.
+func (z *size) fit() line {
+	l := line{fixed: z.fixed, margin: 1}
+	for _, call := range z.recent {
+		l.largest = max(l.largest, call.events)
 	}
-	sure, likely := within(brief, large.took), within(min(max(2*fixed, brief), 4*brief), large.took-fixed)
-	// The nearer the two sizes, the more easily chance passes for a fixed time.
-	growth := min(2*large.events/max(min(b.last.events, b.other.events), 1), mostGrowth)
-	return int(min(max(1, sure, min(likely, float64(growth*large.events))), math.MaxInt32/2))
+	var large, small mean
+	for _, call := range z.recent {
+		if 2*call.events > l.largest {
+			large.add(call)
+		} else if call.events > 0 {
+			small.add(call)
+		}
+	}
+	if small.calls > 0 {
+		l.ratio = large.events / small.events
+		l.fixed = time.Duration(small.took - small.events*max(large.took-small.took, 0)/(large.events-small.events))
+	}
+	l.fixed = min(max(l.fixed, 0), time.Duration(large.took))
+	l.each = max(large.took-float64(l.fixed), 1) / large.events
+	for _, call := range z.recent {
+		if 2*call.events > l.largest {
+			l.margin = max(l.margin, float64(call.took)/float64(max(l.time(call.events), 1)))
+		}
+	}
+	if large.calls < 3 { // too few to show how uneven they are
+		l.margin = max(l.margin, 2)
+	}
+	return l
+}
+
+// mean is of some calls.
+type mean struct{ calls, events, took float64 }
+
+func (m *mean) add(call timedCall) {
+	m.calls++
+	m.events += (float64(call.events) - m.events) / m.calls
+	m.took += (float64(call.took) - m.took) / m.calls
 }

@@ -10,9 +10,10 @@ import (
 // heldUp plays seven members' workers with four lanes each, which have had them for a minute. The first lane stands for a
 // time, as if one source held it up. Its worker then gains on its others, while the lane gets so many of the eight events
 // that come at each review. It returns the first finding that would move the lane, and how long after the holdup that came.
-func heldUp(stands time.Duration, gets uint64, afterOutage bool) (Finding, time.Duration) {
+func heldUp(stands time.Duration, gets uint64, afterOutage, seventhRules bool) (Finding, time.Duration) {
 	const period, came = int64(time.Second / 2), 8
-	r := Review{Now: int64(time.Minute), Passed: period, Period: period, StallAge: int64(5 * time.Second), Faulty: 2, AfterOutage: afterOutage}
+	r := Review{Now: int64(time.Minute), Passed: period, Period: period, StallAge: int64(5 * time.Second), Notice: int64(3500 * time.Millisecond), Faulty: 2, AfterOutage: afterOutage}
+	r.SeventhRules = seventhRules
 	var lanes []Lane
 	for member := range 7 {
 		r.Members = append(r.Members, Member{Workers: 1})
@@ -38,16 +39,19 @@ func heldUp(stands time.Duration, gets uint64, afterOutage bool) (Finding, time.
 func TestALaneIsAskedBackForLoadOnlyAfterALongWaitBehindItsWorkersOthers(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		gets        uint64
-		afterOutage bool
-		want        Finding
+		gets                      uint64
+		afterOutage, seventhRules bool
+		want                      Finding
 	}{
-		"it stands":                 {0, false, Queued},
-		"it drips":                  {1, false, Queued},
-		"it drips, after an outage": {1, true, OnTime},
+		"it stands":                                         {0, false, false, Queued},
+		"it drips":                                          {1, false, false, Queued},
+		"it drips, after an outage":                         {1, true, false, Queued},
+		"it stands, under the seventh rules":                {0, false, true, Queued},
+		"it drips, under the seventh rules":                 {1, false, true, Queued},
+		"it drips, after an outage under the seventh rules": {1, true, true, OnTime},
 	} {
 		// Whatever the holdup has put on the lane's clock, the owner is asked before it is blamed.
-		if found, after := heldUp(3*time.Second, c.gets, c.afterOutage); found != c.want || after < 10*time.Second {
+		if found, after := heldUp(3*time.Second, c.gets, c.afterOutage, c.seventhRules); found != c.want || after < 10*time.Second {
 			t.Errorf("%s: the finding is %d after %v, and not %d after at least 10 s", name, found, after, c.want)
 		}
 	}

@@ -8,10 +8,10 @@ const fewLanes = 64
 // survey is what one review finds of the group as a whole. No f members can bend any of it in their favour.
 type survey struct {
 	Review
-	members      []tally
-	workers      map[uint64]tally
-	lateWorkers  int // those that are late with most of their lanes
-	present, few int // members with workers, and lanes
+	members              []tally
+	workers              map[uint64]tally
+	lateWorkers, stopped int // those that are late with most of their lanes, and those that have halted
+	present, few         int // members with workers, and lanes
 
 	usualPace uint64 // the moving sum of a lane's commits, at a member that has f others below it
 	// usualLoad is that of the middle lane, kept between the usual pace and a small part of it, for when no events come.
@@ -27,6 +27,7 @@ type survey struct {
 // tally counts the lanes of a member or a worker.
 type tally struct {
 	lanes, late int
+	advancedAt  int64 // the latest of those that are late
 	// active ones have had events and a moment with their member. Of those, some are behind, and some stand still.
 	active, behind, still int
 	progress, pace, load  uint64
@@ -49,6 +50,9 @@ func (r Review) survey(lanes []Lane) *survey {
 		if 2*w.late > w.lanes {
 			s.lateWorkers++
 		}
+		if r.halted(w) {
+			s.stopped++
+		}
 	}
 	s.findPace()
 	s.usualLoad = min(max(middleLoad(lanes), s.usualPace/slowPace), s.usualPace)
@@ -70,7 +74,7 @@ func (r Review) survey(lanes []Lane) *survey {
 func (r Review) count(t tally, l *Lane) tally {
 	t.lanes, t.progress, t.pace, t.load = t.lanes+1, t.progress+l.Progress, t.pace+l.pace(), t.load+l.Load
 	if r.late(l) {
-		t.late++
+		t.late, t.advancedAt = t.late+1, max(t.advancedAt, l.Clock.AdvancedAt)
 	}
 	if l.Backlog == 0 && l.Progress == 0 || r.Now-l.MemberSince < r.StallAge/2 {
 		return t
@@ -87,7 +91,7 @@ func (r Review) count(t tally, l *Lane) tally {
 
 // behind reports whether a lane's lateness says something of its member. Anyone can pass a late lane on.
 func (r Review) behind(l *Lane) bool {
-	return r.late(l) && r.Now-l.MemberSince >= r.StallAge/2 && (!l.InTurns || l.Clock.Run+r.Passed >= r.StallAge/2)
+	return r.late(l) && r.Now-l.MemberSince >= r.StallAge/2 && (l.Turns == 0 || l.Clock.Run+r.Passed >= r.StallAge/2)
 }
 
 func (s *survey) findPace() {
@@ -134,7 +138,7 @@ func (s *survey) findShared() {
 			ages, parts = append(ages, t.oldest), append(parts, t.partBehind())
 		case t.active > 0:
 			keepingUp++
-		case m.Workers > 0 && !m.HeldBack:
+		case m.Workers > 0 && !m.HeldBack && (s.SeventhRules || s.Now-m.Since >= newAges*s.StallAge):
 			spare++
 		}
 	}
@@ -147,10 +151,10 @@ func (s *survey) findShared() {
 }
 
 // excuses reports whether a lane is late only as all are. That is no cover for one that an idle worker neglects while the others work, for one
-// that is twice as late as theirs, or for a member that is behind in twice their part of its lanes. A group's only member shares it if all its workers do.
+// that is twice as late as theirs, or for a member that is behind in twice their part of its lanes. A group's only member shares it if all its workers have halted.
 func (s *survey) excuses(l *Lane) bool {
 	if s.alone(l) {
-		return s.lateWorkers >= s.Members[l.Member].Workers
+		return s.stopped >= s.Members[l.Member].Workers
 	}
 	asOthers := l.Age <= s.sharedUntil && (s.members[l.Member].partBehind() <= s.sharedPart || s.hasFew(l))
 	return asOthers && (!s.working || !s.neglected(l) || s.toils(s.workers[l.Worker]))
