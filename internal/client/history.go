@@ -150,6 +150,14 @@ type Basis struct {
 	// Ends, if set, are where the lanes of Topic ended at that block.
 	Topic wire.TopicID
 	Ends  []uint64
+	Rough RoughOutline
+}
+
+// RoughOutline is what brokers at different heights said alike of a topic. The zero value is none.
+type RoughOutline struct {
+	*wire.QueryAnswer
+	// Bound is not below the block of an honest one among them. It may be a liar's, so a cut below it shows no loss.
+	Bound identity.Position
 }
 
 // Lacks says what the cluster no longer has of a basis, or is empty. A caller that will go on to compare
@@ -162,6 +170,8 @@ func (c *Client) Lacks(b Basis, compares bool) string {
 		return fmt.Sprintf("it had seen block %d, which a recovery may have replaced with another", b.Height)
 	case c.Judge(b.Config) != identity.Kept:
 		return fmt.Sprintf("it had seen the configuration of block %d, which the cluster may have gone on without", b.Config.Height)
+	case c.Judge(b.Rough.Bound) != identity.Kept && !compares:
+		return "it had seen the topic in an outage, in a block that the cluster may have gone on without"
 	}
 	return ""
 }

@@ -31,10 +31,24 @@ func (h *History) uncompared(c *client.Client) string {
 	if lanes := h.doubted(c); len(lanes) > 0 {
 		return fmt.Sprintf("it had seen lane %d up to offset %d, and after a recovery the brokers did not say whether that was kept", lanes[0].Number, h.lanes[lanes[0]].End)
 	}
+	if c.Judge(h.seen.Rough.Bound) != identity.Kept {
+		return "it had seen its topic in an outage, and after a recovery the brokers did not say whether that was kept"
+	}
 	return ""
 }
 
-// compare asks the brokers about the doubted lanes, and gives done what the client's era lacks of them.
+// grewInto reports whether one outline has the topic and the lanes of another, with any later splits.
+func grewInto(was, now *wire.QueryAnswer) bool {
+	before, after := was.Lanes.GetTopic().GetSplits(), now.GetLanes().GetTopic().GetSplits()
+	lanes := len(now.GetLanes().GetTopic().GetStarts())
+	if len(after) > len(before) {
+		after, lanes = after[:len(before)], len(after[len(before)].Ends)
+	}
+	return now.GetTopic().GetId() == was.Topic.GetId() && lanes == len(was.Lanes.GetTopic().GetStarts()) &&
+		slices.EqualFunc(before, after, func(a, b *wire.Split) bool { return slices.Equal(a.Ends, b.Ends) })
+}
+
+// compare asks the brokers about the doubted lanes and outline, and gives done what the client's era lacks of them.
 // That is empty if it lacks nothing, and also if too few brokers answered, in which case the lanes stay doubted.
 func (h *History) compare(c *client.Client, done func(how string)) (cancel func()) {
 	queries, seen := query.NewClient(c), maps.Clone(h.lanes)
@@ -43,23 +57,27 @@ func (h *History) compare(c *client.Client, done func(how string)) (cancel func(
 		queries.Close()
 		done(how)
 	}
+	answered := func(q *wire.Query, then func(*wire.QueryAnswer)) {
+		queries.Ask(q, askFor, func(result *wire.Attested, err error) {
+			switch {
+			case result == nil || c.Era().ID != kept.Era.ID:
+				finish("")
+			case err != nil:
+				finish(fmt.Sprintf("the cluster went on from block %d, and the brokers cannot say whether its last events were kept (%v)", kept.Height, err))
+			default:
+				then(result.Answer)
+			}
+		})
+	}
 	ask := func(q *wire.Query, about *wire.OffsetsQuery, next func()) {
 		if len(about.Lanes) == 0 {
 			next()
 			return
 		}
-		queries.Ask(q, askFor, func(result *wire.Attested, err error) {
-			if result == nil || c.Era().ID != kept.Era.ID {
-				finish("")
-				return
-			}
-			if err != nil {
-				finish(fmt.Sprintf("the cluster went on from block %d, and the brokers cannot say whether its last events were kept (%v)", kept.Height, err))
-				return
-			}
+		answered(q, func(a *wire.QueryAnswer) {
 			for i, asked := range about.Lanes {
 				id := lane.ID{Topic: wire.TopicID(about.Topic), Number: asked.Lane}
-				r, a := seen[id], result.Answer
+				r := seen[id]
 				if i >= len(a.Offsets) || a.Offsets[i] < r.End || r.hashed() && (i >= len(a.Chains) || !bytes.Equal(a.Chains[i], r.Chain[:])) {
 					finish(fmt.Sprintf("it had seen lane %d up to offset %d, and the cluster did not keep all of that", asked.Lane, r.End))
 					return
@@ -91,6 +109,20 @@ func (h *History) compare(c *client.Client, done func(how string)) (cancel func(
 			ask(&wire.Query{Height: kept.Height, Question: &wire.Query_Ends{Ends: bare}}, bare, func() { byTopic(left) })
 		})
 	}
-	byTopic(h.doubted(c))
+	rough := h.seen.Rough
+	if c.Judge(rough.Bound) == identity.Kept {
+		byTopic(h.doubted(c))
+		return queries.Close
+	}
+	answered(&wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: rough.Topic.GetName()}}, func(now *wire.QueryAnswer) {
+		if !grewInto(rough.QueryAnswer, now) {
+			finish(fmt.Sprintf("the cluster did not keep topic %s with the lanes that it had seen", rough.Topic.GetName()))
+			return
+		}
+		if h.seen.Rough == rough { // that answer may itself be from after the cut, and be given up in its turn
+			h.seen.Rough.Bound = identity.Position{Era: kept.Era, Height: now.Lanes.GetHeight()}
+		}
+		byTopic(h.doubted(c))
+	})
 	return queries.Close
 }

@@ -33,9 +33,15 @@ type reach struct {
 // HistoryFrom is that of a consumer which has fetched nothing yet, but has learnt what to fetch.
 func HistoryFrom(basis client.Basis) *History {
 	h := &History{seen: basis, lanes: map[lane.ID]reach{}}
-	for number, end := range basis.Ends {
+	ends, at := basis.Ends, basis.Position
+	if basis.Rough.QueryAnswer != nil {
+		if at = basis.Rough.Bound; ends == nil { // a lane that had not reached its start by the cut has new events below that
+			ends = basis.Rough.Lanes.GetTopic().GetStarts()
+		}
+	}
+	for number, end := range ends {
 		if end > 0 {
-			h.lanes[lane.ID{Topic: basis.Topic, Number: uint32(number)}] = reach{lane.Head{End: end}, basis.Position}
+			h.lanes[lane.ID{Topic: basis.Topic, Number: uint32(number)}] = reach{lane.Head{End: end}, at}
 		}
 	}
 	return h
@@ -88,7 +94,7 @@ func (f *Fetcher) followEra() {
 	case how != "":
 		f.loseHistory(how)
 	case era.ID == h.seen.Era.ID || f.stopAsking != nil || h.err != nil:
-	case len(h.doubted(c)) == 0:
+	case h.uncompared(c) == "":
 		h.seen.Position = identity.Position{Era: era, Height: min(h.seen.Height, era.Last)}
 		f.Order.forgetAll()
 		for _, s := range slices.Clone(f.active) {
@@ -113,7 +119,7 @@ func (f *Fetcher) followEra() {
 // If the brokers do not say in time it gives nil, and the next Fetcher asks again.
 func (h *History) Check(c *client.Client, done func(error)) (cancel func()) {
 	how := c.Lacks(h.seen, true)
-	if how == "" && len(h.doubted(c)) > 0 {
+	if how == "" && h.uncompared(c) != "" {
 		return h.compare(c, func(how string) { done(historyLost(how)) })
 	}
 	return c.Loop.After(0, func() { done(historyLost(how)) }).Stop

@@ -140,7 +140,7 @@ func (r *rig) startBroker(id wire.Seat) *broker {
 		Delayed: func() bool { return b.delayed },
 	})
 	b.feed.SetServing(true)
-	b.queries = queries.New(queries.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, History: endsOf{rig: r}})
+	b.queries = queries.New(queries.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, Notary: r.keys.Notary(id), History: endsOf{rig: r}})
 	b.queries.Executed(math.MaxUint64)
 	requests.New(requests.Config{
 		Loop: p.Loop, Network: p.Network, Trust: b.trust, Steady: func() int64 { return 0 }, Accused: r.judge,

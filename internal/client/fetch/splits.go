@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/query"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -120,7 +121,7 @@ func (r *Reader) askForSplits() {
 		if err != nil {
 			r.askWithoutQuorum()
 		} else {
-			r.takeSplits(result)
+			r.takeSplits(result, client.RoughOutline{})
 		}
 	})
 }
@@ -133,19 +134,23 @@ func (r *Reader) askWithoutQuorum() {
 	queries := query.NewClient(r.fetcher.cfg.Client)
 	queries.Ask(&wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: r.family.Topic}}, askDeadline, func(found *wire.Attested, _ error) {
 		if queries.Close(); wire.TopicID(found.GetAnswer().GetTopic().GetId()) == r.fetcher.cfg.Topic {
-			r.takeSplits(found.Answer.Lanes)
+			r.takeSplits(found.Answer.Lanes, query.BasisOf(r.fetcher.cfg.Client.Era(), found).Rough)
 		} else {
 			r.answered(false)
 		}
 	})
 }
 
-func (r *Reader) takeSplits(result *wire.Result) {
+func (r *Reader) takeSplits(result *wire.Result, rough client.RoughOutline) {
 	info, seen := result.GetTopic(), &r.fetcher.cfg.History.seen
 	// Births are of one history, so a recovery that gives up this answer must end the read.
 	grown := uint32(len(info.GetStarts())) > r.family.Lanes && seen.Era.ID == r.fetcher.cfg.Client.Era().ID
 	if grown && !r.fetcher.closed {
-		seen.Height = max(seen.Height, result.Height)
+		if rough.QueryAnswer != nil {
+			seen.Rough = rough // which has all the splits of any earlier one
+		} else {
+			seen.Height = max(seen.Height, result.Height)
+		}
 		r.grow(info.Splits, uint32(len(info.Starts)))
 	}
 	r.answered(grown)

@@ -5,8 +5,21 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
+
+// BasisOf returns what rests on an outline that was asked for in an era, with attestations. A commonOutline has none of those.
+func BasisOf(era *identity.Era, found *wire.Attested) client.Basis {
+	outline := found.GetAnswer()
+	at := identity.Position{Era: era, Height: outline.GetLanes().GetHeight()}
+	basis := client.Basis{Position: at, Topic: wire.TopicID(outline.GetTopic().GetId()), Ends: outline.GetLanes().GetTopic().GetEnds()}
+	if outline.GetLanes() != nil && len(found.Attestations) == 0 {
+		basis.Height, basis.Rough = 0, client.RoughOutline{QueryAnswer: outline, Bound: at}
+	}
+	return basis
+}
 
 // commonOutline returns what enough brokers at different heights say alike of a topic, or nil. Where they differ,
 // it has the value with which a liar can hide nothing: the lowest starts, a height that enough are not above, and no ends.

@@ -6,7 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/client/query"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -39,12 +39,8 @@ func (c *Conn) CurrentOutline(ctx context.Context, name string) (Outline, error)
 		}
 		return o, err
 	})
-	return outlineOn(basis, o.Topic, o.Lanes), err
-}
-
-func outlineOn(basis client.Basis, topic *wire.Topic, lanes *wire.Result) Outline {
-	basis.Height, basis.Topic, basis.Ends = lanes.GetHeight(), wire.TopicID(topic.GetId()), lanes.GetTopic().GetEnds()
-	return Outline{topic, lanes, basis}
+	basis.Height, basis.Topic, basis.Ends = o.Lanes.GetHeight(), wire.TopicID(o.Topic.GetId()), o.Lanes.GetTopic().GetEnds()
+	return Outline{o.Topic, o.Lanes, basis}, err
 }
 
 // AnyOutline may be old. That is safe for a read with no end and no start time: it
@@ -58,11 +54,7 @@ func (c *Conn) AnyOutline(ctx context.Context, name string) (Outline, error) {
 
 // executedOutline needs f+1 brokers that agree on the topic's configuration.
 func (c *Conn) executedOutline(ctx context.Context, name string) (Outline, error) {
-	basis := client.Basis{Position: identity.Position{Era: c.Core.Era()}}
-	found, err := c.Ask(context.WithValue(ctx, pinnedEra{}, basis.Era), &wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: name}})
-	o := outlineOn(basis, found.GetAnswer().GetTopic(), found.GetAnswer().GetLanes())
-	if o.Basis.Ends == nil { // so there is nothing to compare, should a recovery cast doubt on that block
-		o.Basis.Config = o.Basis.Position
-	}
-	return o, err
+	era := c.Core.Era()
+	found, err := c.Ask(context.WithValue(ctx, pinnedEra{}, era), &wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: name}})
+	return Outline{found.GetAnswer().GetTopic(), found.GetAnswer().GetLanes(), query.BasisOf(era, found)}, err
 }
