@@ -229,11 +229,11 @@ func (s *Sweep) plan(r rank) {
 }
 
 func (s *Sweep) step(p *passage) {
-	var bytes int64
+	var bytes, widest int64
 	for _, k := range s.known.keepers {
-		bytes += int64(k.window / windowSteps)
+		bytes, widest = bytes+int64(k.window/windowSteps), max(widest, int64(k.window))
 	}
-	bytes = min(bytes, p.budget)
+	bytes = min(bytes, widest, p.budget) // all of it may be for one keeper, in one frame
 	if p.rank != urgent {
 		bytes = min(bytes, int64(s.rate*pacedStep.Seconds()))
 	}
