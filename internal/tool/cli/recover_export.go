@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -155,6 +156,16 @@ type givenUpLine struct {
 	Appended *struct{} `json:"appended,omitempty"`
 }
 
+var errVoteGivenUp = errors.New("the event cannot be opened: it was probably encrypted or compressed under a vote that was given up too, and that no folder has")
+
+// unblamed takes the fault from a given-up event's writer. Without the vote that it was made under, a sound event looks like a malformed one.
+func unblamed(err error) error {
+	if errors.Is(err, private.ErrUnreadable) && !errors.Is(err, private.ErrForOthers) {
+		return errVoteGivenUp
+	}
+	return err
+}
+
 func exportGivenUp(ctx context.Context, history *salvage.History, reader *private.Reader, name string) error {
 	nameless, out, events, unopened := map[string]int{}, lineio.NewSink(ctx), 0, 0
 	before := len(history.Doubts())
@@ -177,7 +188,7 @@ func exportGivenUp(ctx context.Context, history *salvage.History, reader *privat
 				}
 			}
 			if events++; !fillRecord(record, then, plain) {
-				unopened++
+				unopened, record.Err = unopened+1, unblamed(record.Err)
 			}
 			if err := newEncoder(&text).Encode(givenUpLine{recordLine: newRecordLine(record, nil)}); err != nil {
 				return err
@@ -201,7 +212,7 @@ func exportGivenUp(ctx context.Context, history *salvage.History, reader *privat
 	}
 	note("Exported %s that a recovery left out. Nothing proves who sent them, or that they were acknowledged, and some may be in the log too.", english.Plural(events, "event", ""))
 	if unopened > 0 {
-		note("%d of them could not be opened. A private topic takes the --profile of one of its readers.", unopened)
+		note("%d of them could not be opened. A private topic takes the --profile of one of its readers, and nothing opens what was encrypted or compressed under a vote that no folder has.", unopened)
 	}
 	return failIfAny(len(doubts) + unopened)
 }
