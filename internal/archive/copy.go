@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -28,11 +27,6 @@ type Copied struct {
 // Copy gives one archive all that it lacks of another, or has only damaged. It checks what it copies, and goes on past faults.
 func Copy(ctx context.Context, from, to bucket.Bucket, chain *identity.Chain, progress func(done, total uint64)) (copied []Copied, _ []error) {
 	topics, faults := openAll(ctx, from, chain)
-	listed, _ := listedTopics(ctx, from) // openAll has told of any failure
-	absent := func(err error) bool { return errors.Is(err, bucket.ErrNotFound) }
-	if _, err := headedBeyond(ctx, from, listed, absent); errors.Is(err, bucket.ErrRefused) {
-		faults = append(faults, fmt.Errorf("the copy may lack a topic that %s does not name, so run it again with a key that may list and read all of the source: %w", topicsObject, err))
-	}
 	v := &verifier{faults: faults, tick: ticker(topics, progress)}
 	for _, t := range slices.DeleteFunc(topics, (*Topic).keptNothing) {
 		if later, err := Open(ctx, from, chain, t.name); err == nil && later.First > t.First { // the topics before it took time

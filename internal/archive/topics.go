@@ -61,7 +61,7 @@ func list(ctx context.Context, b bucket.Bucket, more ...string) error {
 }
 
 // headedBeyond returns the topics that have a head, apart from some. A list is written after a head, so a kill can leave it short,
-// as can a service without conditional puts and the archivers of earlier releases. A key that may only get objects has to go by it.
+// as can a service without conditional puts and the archivers of earlier releases.
 func headedBeyond(ctx context.Context, b bucket.Bucket, known []string, passOver func(error) bool) (names []string, _ error) {
 	folders, err := b.Folders(ctx)
 	if err != nil && !passOver(err) {
@@ -81,9 +81,9 @@ func headedBeyond(ctx context.Context, b bucket.Bucket, known []string, passOver
 	return union(names), nil
 }
 
-func outOfSight(err error) bool {
-	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRefused)
-}
+func absent(err error) bool { return errors.Is(err, bucket.ErrNotFound) }
+
+func outOfSight(err error) bool { return absent(err) || errors.Is(err, bucket.ErrRefused) }
 
 // namesAnother reports whether a head is another topic's, as in a folder that an operator has set aside.
 func namesAnother(stored []byte, name string) bool {
@@ -105,6 +105,8 @@ func openAll(ctx context.Context, b bucket.Bucket, chain *identity.Chain) (topic
 	headed, unseen := headedBeyond(ctx, b, names, outOfSight)
 	if names = append(names, headed...); unseen != nil {
 		faults = append(faults, unseen)
+	} else if _, err := headedBeyond(ctx, b, names, absent); errors.Is(err, bucket.ErrRefused) {
+		faults = append(faults, fmt.Errorf("this may lack a topic that %s does not name, so run it again with a key that may list and read all of the archive: %w", topicsObject, err))
 	}
 	expect := func(member func(uint32) bool, more ...string) {
 		for _, config := range chain.Cluster().Config.Topics {

@@ -50,12 +50,14 @@ type getOnly struct{ *memory }
 func (getOnly) Folders(context.Context) ([]string, error) { return nil, bucket.ErrRefused }
 
 // The list may be short, and the source may be deleted after a copy that succeeds.
-func TestAKeyThatMayNotListGoesByTheListButMakesNoCopyThatPassesForWhole(t *testing.T) {
+func TestAKeyThatMayNotListGoesByTheListButPassesNothingForWhole(t *testing.T) {
 	inMadeUpTime(t, func(c *cluster) {
 		c.grow(2)
 		b, to := getOnly{newMemory()}, newMemory()
 		must(c, c.archiver(b, 0).Run(c.Context()))
-		must(c, c.verify(b))
+		must(c, c.verify(b.memory))
+		b.objects["refunds/head"] = []byte("damaged, and of a topic that the list lacks")
+		wantError(c, c.verify(b), "may lack a topic")
 		wantError(c, c.copy(b, to), "may lack a topic")
 		c.wantWhole(to, 0)
 	})
