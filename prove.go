@@ -2,7 +2,6 @@ package tallylog
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -150,9 +149,19 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 			return nil, err
 		}
 	}
-	if asked.Indexed = dispute.NeedsIndex(p); (asked.Indexed || len(p.Records) > 0) && c.conn.Cluster().Rules() >= identity.SixthRules {
+	// The index may show a result to be of another topic than it first seemed.
+	for again := len(p.Records) > 0; c.conn.Cluster().Rules() >= identity.SixthRules; again = false {
+		if !asked.Indexed && dispute.NeedsIndex(p) {
+			asked.Indexed, again = true, true
+		}
+		if input := dispute.OtherInputTopic(p); input != asked.InputTopic && c.conn.Cluster().Rules() >= identity.EighthRules {
+			asked.InputTopic, again = input, true
+		}
+		if !again {
+			break
+		}
 		asked.Records = dispute.RecordsHash(p)
-		if p.Event, err = c.conn.Ask(ctx, query); err != nil {
+		if p.Event, err = c.conn.Ask(ctx, proto.CloneOf(query)); err != nil {
 			return nil, err
 		}
 	}
@@ -314,13 +323,13 @@ func (c *Client) ProveLie(ctx context.Context, broker int) ([]byte, error) {
 // newProvenEvent takes the era in which the proof was made.
 func newProvenEvent(cluster *identity.Cluster, era *identity.Era, e *dispute.Event) *ProvenEvent {
 	p := &ProvenEvent{
-		Topic:  cmp.Or(e.Facts.TopicName, identity.TopicName(cluster.Config, e.Lane.Topic)),
+		Topic:  e.TopicName(cluster, e.Lane.Topic),
 		Record: newRecord(cluster, e.Lane.Number, e.Offset, e.Event, e.Origin),
 		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session, DisclosedBy: strings.Join(e.Disclosers, ", "),
 		SpareSigners: e.Spare, Renew: e.Spare < cluster.Faulty(),
 	}
 	for _, in := range e.Inputs() {
-		topic := identity.TopicName(cluster.Config, wire.TopicID(in.Topic))
+		topic := e.TopicName(cluster, wire.TopicID(in.Topic))
 		p.PossibleInputs = append(p.PossibleInputs, ProvenInputs{in.Group, in.Worker, topic, int(in.Lane), in.From, in.To})
 	}
 	if len(p.PossibleInputs) == 1 {

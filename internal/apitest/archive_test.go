@@ -207,6 +207,10 @@ func TestAProofFromAnArchiveShowsWhatALiveOneDoesAndHidesNoRejection(t *testing.
 		renewed, err := c.RenewProof(t.Context(), proof)
 		must(t, errors.Join(err, errorOf(tallylog.Verify(r.file, renewed))))
 		p, _, _ := dispute.Decode(proof)
+		p.Event.Answer.Event.InputTopic = &wire.Topic{Id: 9, Name: "forged"}
+		if e, err := dispute.VerifyEvent(sdk.Of(c).Cluster(), p); err != nil || e.TopicName(sdk.Of(c).Cluster(), 9) != "#9" {
+			t.Errorf("a name that no broker has signed is believed: %v", err)
+		}
 		commit := p.Sealed.Commits[0]
 		p.Requests, commit.Leaves, commit.Paths = nil, commit.Leaves[:1], commit.Paths[:1]
 		if _, err := tallylog.Verify(r.file, dispute.EncodeEvent(p)); err == nil {

@@ -269,3 +269,39 @@ func TestOnlyItsGroupWritesATopicOfResults(t *testing.T) {
 		wantNumbers(t, allNetted(t, client), 1, 1)
 	})
 }
+
+func TestAResultsProofNamesInputTopicsThatTheClusterFileLacks(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster, all := withNetted(t, 1), []string{"*"}
+		c := cluster.Client(0)
+		r := newArchiveRig(t, c) // with a cluster file of now
+		ApplyChanges(t, cluster, tallylog.DeleteGroup(tallytest.Group), tallylog.UpdateTopic(Netted, func(topic *tallylog.TopicConfig) { topic.OnlyFrom = "" }))
+		ApplyChanges(t, cluster,
+			tallylog.CreateTopic(tallylog.TopicConfig{Name: "orders", Lanes: 1, Writers: all, Readers: all}),
+			tallylog.CreateGroup(tallylog.GroupConfig{Name: tallytest.Group, Topic: "orders", Members: all}, nil))
+		must(t, errorOf(c.DescribeCluster(t.Context())))
+		p, err := c.OpenProducer(t.Context(), "")
+		must(t, err)
+		must(t, errorOf(p.Send(t.Context(), nil, tallylog.Event{Topic: "orders", Value: []byte("buy")})))
+		must(t, p.Close(t.Context()))
+		RunWorker(t, c, tallylog.WorkerConfig{}, func(ctx context.Context, b tallylog.Batch) error {
+			if string(b.Events[0].Value) == "buy" {
+				return errors.Join(b.Emit(tallylog.Event{Topic: "orders", Value: []byte("bought")}), echo(ctx, b))
+			}
+			return nil
+		})
+		netted := allNetted(t, c)[0]
+		for topic, at := range map[string]tallylog.Record{Netted: netted, "orders": {Offset: 1}} {
+			file, err := c.Prove(t.Context(), topic, at.Lane, at.Offset)
+			must(t, err)
+			renewed, err := c.RenewProof(t.Context(), file)
+			must(t, err)
+			for _, file := range [][]byte{file, renewed} {
+				finding, err := tallylog.Verify(r.file, file)
+				if must(t, err); finding.Event.Inputs.Topic != "orders" {
+					t.Errorf("a result in %s is of topic %s", topic, finding.Event.Inputs.Topic)
+				}
+			}
+		}
+	})
+}

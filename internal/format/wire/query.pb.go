@@ -453,8 +453,9 @@ type EventQuery struct {
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
 	Lane          uint32                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
 	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Indexed       bool                   `protobuf:"varint,4,opt,name=indexed,proto3" json:"indexed,omitempty"` // asks for the event's index too, which only brokers that have the sixth rules give
-	Records       []byte                 `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`  // a hash of the rest of a proof, from the sixth rules; brokers only sign it, with the query
+	Indexed       bool                   `protobuf:"varint,4,opt,name=indexed,proto3" json:"indexed,omitempty"`                         // asks for the event's index too, which only brokers that have the sixth rules give
+	Records       []byte                 `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`                          // a hash of the rest of a proof, from the sixth rules; brokers only sign it, with the query
+	InputTopic    uint32                 `protobuf:"varint,6,opt,name=input_topic,json=inputTopic,proto3" json:"input_topic,omitempty"` // asks for that topic's name too, from the eighth rules
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +523,13 @@ func (x *EventQuery) GetRecords() []byte {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *EventQuery) GetInputTopic() uint32 {
+	if x != nil {
+		return x.InputTopic
+	}
+	return 0
 }
 
 // OffsetsQuery asks for each lane's first offset that was appended at or after a time.
@@ -1228,9 +1236,10 @@ type EventFacts struct {
 	Signature     []byte                 `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
 	Readership    uint32                 `protobuf:"varint,13,opt,name=readership,proto3" json:"readership,omitempty"`
 	Trailer       []byte                 `protobuf:"bytes,14,opt,name=trailer,proto3" json:"trailer,omitempty"`
-	Index         *uint64                `protobuf:"varint,15,opt,name=index,proto3,oneof" json:"index,omitempty"`                   // of the event among the leaves, which may have it several times
-	TopicName     string                 `protobuf:"bytes,12,opt,name=topic_name,json=topicName,proto3" json:"topic_name,omitempty"` // a cluster file knows only the topics of its time
-	Dictionary    *Dictionary            `protobuf:"bytes,20,opt,name=dictionary,proto3" json:"dictionary,omitempty"`                // if the event is packed
+	Index         *uint64                `protobuf:"varint,15,opt,name=index,proto3,oneof" json:"index,omitempty"`                      // of the event among the leaves, which may have it several times
+	TopicName     string                 `protobuf:"bytes,12,opt,name=topic_name,json=topicName,proto3" json:"topic_name,omitempty"`    // a cluster file knows only the topics of its time
+	Dictionary    *Dictionary            `protobuf:"bytes,20,opt,name=dictionary,proto3" json:"dictionary,omitempty"`                   // if the event is packed
+	InputTopic    *Topic                 `protobuf:"bytes,21,opt,name=input_topic,json=inputTopic,proto3" json:"input_topic,omitempty"` // only the id and the name of the one that the query gives
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1377,6 +1386,13 @@ func (x *EventFacts) GetDictionary() *Dictionary {
 	return nil
 }
 
+func (x *EventFacts) GetInputTopic() *Topic {
+	if x != nil {
+		return x.InputTopic
+	}
+	return nil
+}
+
 var File_query_proto protoreflect.FileDescriptor
 
 const file_query_proto_rawDesc = "" +
@@ -1413,14 +1429,16 @@ const file_query_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\"W\n" +
 	"\x0fReadershipQuery\x12*\n" +
 	"\x05event\x18\x01 \x01(\v2\x14.tallylog.EventQueryR\x05event\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x82\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa3\x01\n" +
 	"\n" +
 	"EventQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x18\n" +
 	"\aindexed\x18\x04 \x01(\bR\aindexed\x12\x18\n" +
-	"\arecords\x18\x05 \x01(\fR\arecords\"\xad\x01\n" +
+	"\arecords\x18\x05 \x01(\fR\arecords\x12\x1f\n" +
+	"\vinput_topic\x18\x06 \x01(\rR\n" +
+	"inputTopic\"\xad\x01\n" +
 	"\fOffsetsQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12)\n" +
@@ -1489,7 +1507,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"time_steps\x18( \x03(\v2\x12.tallylog.TimeStepR\ttimeSteps\x12$\n" +
 	"\x0ehas_time_steps\x18) \x01(\bR\fhasTimeSteps\x12\x18\n" +
-	"\aversion\x182 \x01(\x04R\aversion\"\xc6\x03\n" +
+	"\aversion\x182 \x01(\x04R\aversion\"\xf8\x03\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
@@ -1513,7 +1531,9 @@ const file_query_proto_rawDesc = "" +
 	"topic_name\x18\f \x01(\tR\ttopicName\x124\n" +
 	"\n" +
 	"dictionary\x18\x14 \x01(\v2\x14.tallylog.DictionaryR\n" +
-	"dictionaryB\b\n" +
+	"dictionary\x120\n" +
+	"\vinput_topic\x18\x15 \x01(\v2\x0f.tallylog.TopicR\n" +
+	"inputTopicB\b\n" +
 	"\x06_indexB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
@@ -1585,11 +1605,12 @@ var file_query_proto_depIdxs = []int32{
 	14, // 26: tallylog.QueryAnswer.dictionary:type_name -> tallylog.Dictionary
 	23, // 27: tallylog.QueryAnswer.time_steps:type_name -> tallylog.TimeStep
 	14, // 28: tallylog.EventFacts.dictionary:type_name -> tallylog.Dictionary
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	20, // 29: tallylog.EventFacts.input_topic:type_name -> tallylog.Topic
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }

@@ -1,9 +1,11 @@
 package dispute
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -43,6 +45,28 @@ func (e *Event) Inputs() (inputs []*wire.GroupRecord) {
 func NeedsIndex(p *wire.EventProof) bool {
 	e, err := EventOf(p)
 	return err == nil && len(e.Inputs()) > 1
+}
+
+// TopicName goes by the brokers' word where a verified proof has it, since a cluster file knows only the topics of its time.
+func (e *Event) TopicName(c *identity.Cluster, id wire.TopicID) string {
+	var attested string
+	switch id {
+	case e.Lane.Topic:
+		attested = e.Facts.TopicName
+	case wire.TopicID(e.Facts.InputTopic.GetId()):
+		attested = e.Facts.InputTopic.GetName()
+	}
+	return cmp.Or(attested, identity.TopicName(c.Config, id))
+}
+
+// OtherInputTopic returns the topic that a proof's event is a result of, or 0 if that is none or its own.
+func OtherInputTopic(p *wire.EventProof) uint32 {
+	if e, err := EventOf(p); err == nil {
+		if inputs := e.Inputs(); len(inputs) > 0 && wire.TopicID(inputs[0].Topic) != e.Lane.Topic {
+			return inputs[0].Topic
+		}
+	}
+	return 0
 }
 
 // indexesIn returns the places in its batch that an event may have.

@@ -34,6 +34,7 @@ func (e *Event) verifySealed(c *identity.Cluster, p *wire.EventProof, batch proo
 		return errors.New("its seal is not the one that brokers signed")
 	}
 	e.Facts, facts.TopicName, facts.Dictionary = facts, s.Head.Answer.Topic.GetName(), s.Dictionary.GetAnswer().GetDictionary()
+	facts.InputTopic = nil // no broker has signed it
 	if number, _ := e.Event.Packing(); uint32(number) != facts.Dictionary.GetNumber() {
 		return errors.New("it lacks the event's dictionary")
 	}

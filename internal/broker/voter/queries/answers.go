@@ -127,6 +127,13 @@ func (s *Server) event(h History, peer identity.Peer, q *wire.EventQuery, bundle
 		facts.Index = nil
 	}
 	facts.TopicName = s.cfg.Trust.Cluster().Topic(id.Topic).GetName()
+	if q.InputTopic != 0 {
+		cluster, err := s.recalling()
+		if err != nil {
+			return nil, err
+		}
+		facts.InputTopic = &wire.Topic{Id: q.InputTopic, Name: cluster.Topic(wire.TopicID(q.InputTopic)).GetName()}
+	}
 	if number, _ := lane.Event(facts.Event).Packing(); number > 0 {
 		if facts.Dictionary, err = s.dictionary(&wire.Dictionary{Number: uint32(number)}); err != nil {
 			return nil, err
