@@ -183,9 +183,7 @@ func TestSuchABundleOutlivesDamageToEachCopysTag(t *testing.T) { damageNewestFra
 
 func TestSuchABundleOutlivesDamageToEachCopysLength(t *testing.T) { damageNewestFrame(t, 8) }
 
-// Without its tag, a frame looks like one that was left in a file which is being used again.
 func TestSuchABundleOutlivesTheLossOfEachCopysWholeTag(t *testing.T) {
-	known.Bug(t)
 	l, want := withNewestFrame(t)
 	for id, n := range l.Nodes {
 		n.Kill()

@@ -87,6 +87,7 @@ type Log struct {
 	loose   map[batch.Ref]Place
 	remains map[batch.Ref]Place // of those that were loose, and are damaged
 	warm    map[Place][]byte    // loose bundles that Open read, until a replay takes them
+	strays  map[batch.Ref]stray
 	uses    uses
 	expiry  expiry
 	writing []Place // where each unfinished write starts
@@ -99,6 +100,7 @@ type Log struct {
 func (l *Log) hold(ref batch.Ref, p Place) {
 	l.drop(ref)
 	delete(l.remains, ref)
+	delete(l.strays, ref)
 	l.loose[ref] = p
 	l.count(p, 1)
 }

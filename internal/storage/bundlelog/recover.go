@@ -50,7 +50,7 @@ func Open(cfg Config) (*Log, error) {
 		return nil, err
 	}
 	largest := min(max(disk.RoundUp(diskSize/fewestSegments), MinSegment), maxSegment)
-	l := &Log{excerpts: newTurns(), wholes: newTurns(), fs: cfg.FS, loose: map[batch.Ref]Place{}, remains: map[batch.Ref]Place{}, warm: map[Place][]byte{}, ends: map[uint64]int64{}}
+	l := &Log{excerpts: newTurns(), wholes: newTurns(), fs: cfg.FS, loose: map[batch.Ref]Place{}, remains: map[batch.Ref]Place{}, strays: map[batch.Ref]stray{}, warm: map[Place][]byte{}, ends: map[uint64]int64{}}
 	l.series = segment.Open(segment.Config{
 		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, KeptToGrow: keptToGrow, Shape: disk.File.Allocate, Fits: cfg.Fits, Squeezed: cfg.Squeezed,
 	}, cfg.Names)
@@ -136,6 +136,7 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 			if frame.Offset != end && frame.Offset != disk.RoundUp(end) {
 				l.holes++
 				l.noteRemains(seg, f, end, frame.Offset)
+				l.noteStrays(seg, f, end, frame.Offset)
 			}
 			end = frame.End()
 			l.tail = Place{Segment: seg.Number, Offset: uint32(disk.RoundUp(frame.End()))}
@@ -155,6 +156,8 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 			if past := l.noteRemains(seg, f, end, min(end+maxSpared, seg.Size)); past > end { // so that no write destroys them
 				l.tail = Place{Segment: seg.Number, Offset: uint32(disk.RoundUp(past))}
 			}
+		} else {
+			l.noteStrays(seg, f, end, seg.Size)
 		}
 		if l.tail.Segment == seg.Number {
 			l.scanned = append(l.scanned, stretch{seg, from, int64(l.tail.Offset)})

@@ -1,6 +1,8 @@
 package bundlelog
 
 import (
+	"slices"
+
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
@@ -61,9 +63,39 @@ func (l *Log) hasRemains(number uint64) bool {
 	return false
 }
 
-// Remains returns where a loose bundle was found damaged, or the zero Place. It does not block.
-func (l *Log) Remains(ref batch.Ref) Place {
+// stray is a bundle whose frame is sound but for its tag. Either the tag is damaged, or the frame is from the file's earlier
+// use. So it keeps no room on the disk and counts as no damage, and only one who asks for it by its hash gets this copy.
+type stray struct {
+	segment uint64
+	bytes   []byte
+}
+
+// noteStrays follows such frames from where one is due, up to an offset. All together have at most maxSpared bytes.
+func (l *Log) noteStrays(seg segment.Segment, f disk.File, at, to int64) {
+	room := int64(maxSpared)
+	for _, s := range l.strays {
+		room -= int64(len(s.bytes))
+	}
+	for {
+		switch body := segment.Untagged(f, at, min(to, at+room)); {
+		case len(body) > labelSize:
+			l.strays[chapter.RefAt(body[1:])] = stray{seg.Number, body[labelSize:]}
+			at, room = at+segment.Overhead+int64(len(body)), room-int64(len(body))
+		case at < disk.RoundUp(at):
+			at = disk.RoundUp(at)
+		default:
+			return
+		}
+	}
+}
+
+// Remains returns the size of a loose bundle that was found damaged, or 0, and what reads it unchecked. Only that blocks.
+func (l *Log) Remains(ref batch.Ref) (size uint32, read func() []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.remains[ref]
+	if s, found := l.strays[ref]; found {
+		return uint32(len(s.bytes)), func() []byte { return slices.Clone(s.bytes) }
+	}
+	p := l.remains[ref]
+	return p.Size, func() []byte { return l.ReadUnchecked(p) }
 }

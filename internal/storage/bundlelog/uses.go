@@ -2,8 +2,10 @@ package bundlelog
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/storage/segment"
 )
 
@@ -102,6 +104,7 @@ func (l *Log) expire(seg segment.Segment, u use) {
 	case u.loose == 0:
 		l.uses.forget(seg.Number)
 		l.series.Release(seg.Number)
+		maps.DeleteFunc(l.strays, func(_ batch.Ref, s stray) bool { return s.segment <= seg.Number })
 	case seg.Number < l.expired && u.loose <= seg.Size/2:
 		l.sparse = seg.Number
 	}

@@ -34,10 +34,10 @@ func (s *Dir) Remains(topic wire.TopicID, height uint64, offset, length int64) (
 
 // remains returns those of a bundle, or nil.
 func (s *Store) remains(n payloads.Name) []byte {
-	if p := s.log.Remains(n.Ref); p.Exists() && n.Size == payloads.SizeOnly {
-		return binary.LittleEndian.AppendUint32(nil, p.Size)
-	} else if p.Exists() && n.Size == p.Size && n.Chapter.Height == 0 {
-		return s.log.ReadUnchecked(p)
+	if size, read := s.log.Remains(n.Ref); size > 0 && n.Size == payloads.SizeOnly {
+		return binary.LittleEndian.AppendUint32(nil, size)
+	} else if size > 0 && n.Size == size && n.Chapter.Height == 0 {
+		return read()
 	}
 	file, _ := s.places.fileOf(n.Chapter)
 	if file == nil || int(n.Index) >= len(file.places) {

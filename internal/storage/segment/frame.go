@@ -94,6 +94,25 @@ func (s Segment) Claimed(f io.ReaderAt, offset int64, first int) (length int64, 
 	return int64(le.Uint32(b[tagSize:])), bytes.Clone(b[Overhead:][:first])
 }
 
+// Untagged returns the body of a frame at an offset that is sound but for its tag, and ends by another offset.
+// It may as well be from the file's earlier use, or be part of a payload of then.
+func Untagged(f io.ReaderAt, offset, to int64) []byte {
+	if offset+Overhead > to {
+		return nil
+	}
+	w := openWindow(f, offset+Overhead)
+	defer w.close()
+	size := Overhead + int64(le.Uint32(w.from(offset, Overhead)[tagSize:]))
+	if w.end = offset + size; size == Overhead || w.end > to {
+		return nil
+	}
+	frame := w.from(offset, size)[:size]
+	if body, sound := (Segment{tag: le.Uint64(frame)}).Body(frame); sound {
+		return bytes.Clone(body)
+	}
+	return nil
+}
+
 // Frame is a sound frame's place and body.
 type Frame struct {
 	Offset int64
