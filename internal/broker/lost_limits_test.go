@@ -41,13 +41,37 @@ func TestEventsOutliveEveryCopyOfTheirChaptersIndex(t *testing.T) {
 	l.expectOther(want)
 }
 
+func TestABundleOutlivesTheSameFlippedBitInEveryCopy(t *testing.T) {
+	l, want := withNewestFrame(t)
+	for id, n := range l.Nodes {
+		n.Kill()
+		for _, value := range []string{want[1], want[3]} { // in a chapter, and in none yet
+			name := n.Machine.Disk.Find([]byte(value))
+			data, _ := disk.ReadFile(n.Machine.Disk.Mount(), name)
+			data[bytes.Index(data, []byte(value))] ^= 4
+			if err := disk.WriteFile(n.Machine.Disk.Mount(), name, data); err != nil {
+				t.Fatal(err)
+			}
+		}
+		l.Restart(wire.Seat(id))
+	}
+	l.RunFor(time.Minute)
+	l.expectOther(want)
+}
+
+// spoilTwoBits does more damage than a checksum can locate.
+func spoilTwoBits(d *simhost.Disk, name string, at int) {
+	d.FlipBit(name, int64(at))
+	d.FlipBit(name, int64(at+1))
+}
+
 func (l *loaded) flipAnotherBitInEach(value string) {
-	l.flipNear(value, func(_ string, before []byte) int { return len(before) })
+	l.flipNear(value, func(_ string, before []byte) int { return len(before) }, 0, len(l.Nodes)) // no checksum locates two
 }
 
 // flipInFrame damages the frame around a value, from some byte of that on.
 func (l *loaded) flipInFrame(value string, from int) {
-	l.flipNear(value, func(name string, before []byte) int { return frameStart(name, before) + from })
+	l.flipNear(value, func(name string, before []byte) int { return frameStart(name, before) + from }, 0)
 }
 
 // frameStart finds the last frame that begins in some first bytes of a file.
@@ -56,14 +80,16 @@ func frameStart(name string, before []byte) int {
 	return bytes.LastIndex(before, binary.LittleEndian.AppendUint64(nil, tag))
 }
 
-// flipNear damages another byte at each broker, and restarts all. first is given the file with the value, up to that.
-func (l *loaded) flipNear(value string, first func(name string, before []byte) int) {
+// flipNear damages other bytes at each broker, some way past a first, and restarts all. first is given the file with the value, up to that.
+func (l *loaded) flipNear(value string, first func(name string, before []byte) int, past ...int) {
 	for id, n := range l.Nodes {
 		n.Kill()
 		name := n.Machine.Disk.Find([]byte(value))
 		data, _ := disk.ReadFile(n.Machine.Disk.Mount(), name)
 		before, _, _ := bytes.Cut(data, []byte(value))
-		n.Machine.Disk.FlipBit(name, int64(first(name, before)+id))
+		for _, by := range past {
+			n.Machine.Disk.FlipBit(name, int64(first(name, before)+id+by))
+		}
 	}
 	for id := range l.Nodes {
 		l.Restart(wire.Seat(id))
@@ -153,7 +179,7 @@ func TestCompactionSparesDamagedBundlesUntilTheyAreSpliced(t *testing.T) {
 		names, _ := n.Machine.Disk.Mount().List()
 		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "bundles-") })
 		for _, name := range names[:len(names)-2] {
-			n.Machine.Disk.FlipBit(name, int64(300_000+id))
+			spoilTwoBits(n.Machine.Disk, name, 300_000+2*id)
 		}
 	}
 	for id := range l.Nodes {
@@ -253,7 +279,7 @@ func TestSuchABundleIsSplicedFromStoresThatHaveEachStartedAlone(t *testing.T) {
 			d := n.Stores[0].Machine.Disk
 			name := d.Find([]byte(value))
 			data, _ := disk.ReadFile(d.Mount(), name)
-			d.FlipBit(name, int64(bytes.Index(data, []byte(value))+id))
+			spoilTwoBits(d, name, bytes.Index(data, []byte(value))+2*id)
 		}
 	}
 	for id := range l.Nodes {
@@ -294,7 +320,7 @@ func TestOneVoteCoversAllDamage(t *testing.T) {
 		l.RunFor(time.Second)
 		name := n.Machine.Disk.Find([]byte("the newest event"))
 		data, _ := disk.ReadFile(n.Machine.Disk.Mount(), name)
-		n.Machine.Disk.FlipBit(name, int64(bytes.Index(data, []byte("the newest event"))))
+		spoilTwoBits(n.Machine.Disk, name, bytes.Index(data, []byte("the newest event")))
 	}
 	l.voteLost(1)
 	l.appendMany(30, 100_000)

@@ -21,7 +21,7 @@ import (
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
-// damage flips a bit of some values in the files of one kind, while their servers are down.
+// damage flips two bits of some values in the files of one kind, while their servers are down.
 func (l *loaded) damage(nodes []*brokertest.Node, kind string, values ...string) {
 	spoil := func(p *simhost.Process) {
 		p.Kill()
@@ -30,7 +30,7 @@ func (l *loaded) damage(nodes []*brokertest.Node, kind string, values ...string)
 			data, _ := disk.ReadFile(p.Machine.Disk.Mount(), name)
 			for _, value := range values {
 				if at := bytes.Index(data, []byte(value)); at >= 0 && strings.HasPrefix(name, kind) {
-					p.Machine.Disk.FlipBit(name, int64(at))
+					spoilTwoBits(p.Machine.Disk, name, at)
 				}
 			}
 		}

@@ -89,6 +89,7 @@ func TestAnAwaitedBundleThatNobodyHasHoldsUpNoOtherHistory(t *testing.T) {
 	}
 	for id := range wire.Seat(4) {
 		c.flip(id+1, "bundles", before*disk.Align+1000)
+		c.flip(id+1, "bundles", before*disk.Align+1001) // a checksum would locate one bit
 	}
 	n := c.rejoin(new(strings.Builder))
 	if c.recover(n, 2*time.Second) {

@@ -110,16 +110,20 @@ func Corrected(b []byte) (section []byte, ok bool) {
 		return nil, false
 	}
 	section = b[checkedHeader:]
-	wrong := Checksum(0, section) ^ binary.LittleEndian.Uint32(b[4:])
+	return FlippedBack(section, Checksum(0, section)^binary.LittleEndian.Uint32(b[4:]))
+}
+
+// FlippedBack returns the last bytes that a checksum covers, without the one flipped bit that would make it wrong by so much.
+func FlippedBack(b []byte, wrong uint32) (_ []byte, ok bool) {
 	if wrong&(wrong-1) == 0 { // no bit, or one of the checksum's own
-		return section, true
+		return b, true
 	}
 	// What a flipped bit does to the checksum depends only on its distance from the end.
-	for bit, effect := 8*len(section)-1, uint32(1); bit >= 0; bit-- {
+	for bit, effect := 8*len(b)-1, uint32(1); bit >= 0; bit-- {
 		if effect = effect>>1 ^ crc32.Castagnoli*(effect&1); effect == wrong {
-			section = slices.Clone(section)
-			section[bit/8] ^= 1 << (bit % 8)
-			return section, true
+			b = slices.Clone(b)
+			b[bit/8] ^= 1 << (bit % 8)
+			return b, true
 		}
 	}
 	return nil, false

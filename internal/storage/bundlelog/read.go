@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/segment"
 )
 
 // ReadLoose is ReadAt, but spares the disk the first time for a bundle that Open has read.
@@ -105,8 +106,16 @@ func (l *Log) ReadAny(p Place) (b *batch.Bundle, err error) {
 	return b, err
 }
 
-// ReadUnchecked returns what can be read of the bundle at a place, or nil.
-func (l *Log) ReadUnchecked(p Place) (bundle []byte) {
+// ReadUnchecked returns what can be read of the bundle at a place, or nil. If just one bit is wrong, it mends that.
+func (l *Log) ReadUnchecked(p Place) []byte {
+	if frame := l.salvage(p); frame != nil {
+		return segment.Corrected(frame, labelSize)
+	}
+	return nil
+}
+
+// salvage returns what can be read of the frame at a place, or nil.
+func (l *Log) salvage(p Place) (frame []byte) {
 	seg, ok := l.series.Find(p.Segment)
 	if !ok || int(p.Size) > batch.MaxBundleBytes {
 		return nil
@@ -116,10 +125,10 @@ func (l *Log) ReadUnchecked(p Place) (bundle []byte) {
 	_ = disk.With(l.fs, seg.Name(), disk.Direct, func(f disk.File) error { // whatever the error, nothing can be read
 		pages := disk.Buffer(disk.RoundUp(skip + frameOverhead + int64(p.Size)))
 		disk.Salvage(f, pages, int64(p.Offset)-skip)
-		bundle = pages[skip+frameOverhead:][:p.Size]
+		frame = pages[skip:][:frameOverhead+int64(p.Size)]
 		return nil
 	})
-	return bundle
+	return frame
 }
 
 func (l *Log) read(p Place, expected func(batch.Ref) bool) ([]byte, error) {

@@ -35,11 +35,15 @@ func (l *Log) noteFrame(seg segment.Segment, f disk.File, at, to int64) Place {
 		return Place{}
 	}
 	labelled := chapter.RefAt(label[1:])
+	asItLies := func(p Place) []byte { // since with a guessed size, the checksum could point at a sound bit
+		frame := l.salvage(p)
+		return frame[min(len(frame), frameOverhead):]
+	}
 	var p Place
 	if size := length - labelSize; size > 0 && size <= room {
 		p = Place{seg.Number, uint32(at), uint32(size)}
 		l.remains[labelled] = p
-		if b, err := batch.ParseBundle(l.ReadUnchecked(p)); err == nil { // the damage may be in the label
+		if b, err := batch.ParseBundle(asItLies(p)); err == nil { // the damage may be in the label
 			if l.remains[b.Ref] = p; b.Ref == labelled {
 				return p
 			}
@@ -47,7 +51,7 @@ func (l *Log) noteFrame(seg segment.Segment, f disk.File, at, to int64) Place {
 	}
 	// Or it may be in the length.
 	most := Place{seg.Number, uint32(at), uint32(min(room, int64(batch.MaxBundleBytes)))}
-	if b, err := batch.BundleAtStart(l.ReadUnchecked(most)); err == nil && b.Ref == labelled {
+	if b, err := batch.BundleAtStart(asItLies(most)); err == nil && b.Ref == labelled {
 		p = Place{seg.Number, uint32(at), uint32(b.Size())}
 		l.remains[labelled] = p
 	}

@@ -59,6 +59,16 @@ func (s Segment) Body(frame []byte) ([]byte, bool) {
 	return frame[Overhead:], true
 }
 
+// Corrected returns a whole frame's body from an offset on, less the one flipped bit that the checksum locates there, if any.
+// More damage can pass for that, so the caller needs a hash of its own.
+func Corrected(frame []byte, from int) []byte {
+	rest := frame[Overhead+from:]
+	if mended, ok := disk.FlippedBack(rest, checksum(frame)^le.Uint32(frame[tagSize+4:])); ok {
+		return mended
+	}
+	return rest
+}
+
 func checksum(frame []byte) uint32 {
 	return disk.Checksum(disk.Checksum(0, frame[tagSize:tagSize+4]), frame[Overhead:])
 }
