@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func accessTo(endpoint string) bucket.Access {
@@ -122,5 +123,24 @@ func TestAServiceWithoutConditionalPutsStillReplacesAnObject(t *testing.T) {
 		if err := b.Replace(t.Context(), "head", []byte("old"), []byte("new")); err != nil || requests.Load() != 4 {
 			t.Errorf("the status %d gave %v after %d requests", refusal, err, requests.Load())
 		}
+	}
+}
+
+// A rival's put lands between this writer's last look and its own put.
+func TestAServiceWithoutConditionalPutsKeepsARivalsLaterHead(t *testing.T) {
+	known.Bug(t)
+	var overwritten atomic.Bool
+	b, _ := mock(t, func(_ int32, w http.ResponseWriter, r *http.Request) {
+		switch w.Header().Set("ETag", `"1"`); {
+		case r.Header.Get("If-Match") != "":
+			w.WriteHeader(http.StatusNotImplemented)
+		case r.Method == http.MethodGet:
+			_, _ = io.WriteString(w, "old")
+		case strings.HasSuffix(r.URL.Path, "/head"):
+			overwritten.Store(true)
+		}
+	})
+	if err := b.Replace(t.Context(), "head", []byte("old"), []byte("new")); overwritten.Load() {
+		t.Errorf("the put replaced whatever was there by then, and gave %v", err)
 	}
 }

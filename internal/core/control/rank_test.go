@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func description(c *controltest.Chain, author *identity.Credential) *identity.Request {
@@ -63,4 +64,22 @@ func TestOneBlockOfAnHonestLeaderMeetsWhatEveryFollowerForwardsOfAFlood(t *testi
 			}
 		}
 	})
+}
+
+func TestFreshLightRequestsExcuseALeaderForNoOlderHeavyOne(t *testing.T) {
+	known.Bug(t)
+	c := newChain()
+	author, follower := c.Keys.Credential(1, identity.Reader), poolOf(c.Reports()...)
+	if err := follower.AddRequest(c.State, description(c, author)); err != nil {
+		t.Fatal(err)
+	}
+	due := follower.Due(c.State)
+	c.Advance(time.Millisecond)
+	var fresh []*identity.Request
+	for range control.DuePerMember + control.BacklogPerMember {
+		fresh = append(fresh, c.Ping(author))
+	}
+	if c.Decide(nil, fresh...); due.Met(c.State) {
+		t.Error("the leader is excused")
+	}
 }
