@@ -273,7 +273,7 @@ func TestAnEventThatIsSpoiltForOneReaderOpensForNone(t *testing.T) {
 }
 
 func TestNoDiskKeepsASendForAReaderThatWasRemovedMeanwhile(t *testing.T) {
-	known.Limit(t)
+	known.Bug(t)
 	madeup.Test(t, func(t *testing.T) {
 		r := apitest.NewPrivateRig(t)
 		var first []byte

@@ -134,6 +134,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [smaller-code](decisions/smaller-code.md) | What was cut, and what further cuts would cost |
 | [switches](decisions/switches.md) | Why the smaller switches are off by default |
 | [limits](decisions/limits.md) | What no design can promise, and who checked each argument |
+| [admitted-faults](decisions/admitted-faults.md) | Which of the faults that the journal admits are fixed, open or argued |
 | [measurement](decisions/measurement.md) | Comparisons give the other side its best configuration |
 | [promises](promises.md), [promise-check](promise-check.md), [promise-gaps](promise-gaps.md), [promise-differences](promise-differences.md) | Every promise is listed, and judged on real processes under faults |
 | [goals](goals.md) | Each goal is met, missed or not measured |

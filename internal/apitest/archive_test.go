@@ -221,7 +221,7 @@ func TestAProofFromAnArchiveShowsWhatALiveOneDoesAndHidesNoRejection(t *testing.
 
 // No signature in such a proof covers which commits it has.
 func TestNoCommitCanBeCutOutOfAProofFromAnArchive(t *testing.T) {
-	known.Limit(t)
+	known.Bug(t)
 	madeup.Test(t, func(t *testing.T) {
 		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
 		c := cluster.Client(0)

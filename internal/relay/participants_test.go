@@ -176,7 +176,7 @@ func carriedBy(t *testing.T, relays int) (carried int) {
 
 // No session has these batches, so brokers cannot tell whose they are.
 func TestAParticipantGainsNoAllowanceByUsingMoreRelays(t *testing.T) {
-	known.Limit(t)
+	known.Bug(t)
 	t.Parallel()
 	if one, four := carriedBy(t, 1), carriedBy(t, 4); four > one*3/2 {
 		t.Errorf("in 8 s one relay carried %d KiB for it, and four carried %d", one>>10, four>>10)
@@ -214,7 +214,7 @@ func appendedBy(t *testing.T, allowance uint64, producers int, lasts time.Durati
 
 // A producer that has to wait moves on to another relay.
 func TestAParticipantAppendsItsAllowanceHoweverManyRelaysItUses(t *testing.T) {
-	known.Limit(t)
+	known.Bug(t)
 	t.Parallel()
 	const seconds = 30
 	// Eight producers with one batch a second among them first lose some time, in learning that no relay is quicker.

@@ -34,7 +34,7 @@ A lost event is a record with an error, like one that cannot be opened. So worke
 
 ## What is left
 
-- The unit is a bundle, an extract or a chapter. The same flipped bit in each copy lost all 2,937 events of a bundle in one trial, though the others' bytes were still on the disks. Keeping parts of bundles would change the stores and repair throughout, and was not built. Copies with different damage are [pieced together](../bugs/archives/limits-of-lost-data.md).
+- The unit is a bundle, an extract or a chapter. The same flipped bit in each copy lost all 2,937 events of a bundle in one trial, though the others' bytes were still on the disks. Keeping parts of bundles would change the stores and repair throughout, and was not built. One bit has since been mended from the checksum, and copies with different damage are [pieced together](../bugs/archives/limits-of-lost-data.md).
 - A bundle with no kept event has no offsets to vote on. A broker gives it up after some rounds in which every peer was connected, and a backup at once.
 - Damage is found by reads and the scrub. In one trial the vote came before the second of two damaged bundles was found, and a worker waited for a second vote.
 

@@ -67,7 +67,7 @@ func TestAnEagerBundleIsNotDatedBeforeItReachedTheLeader(t *testing.T) {
 }
 
 func TestALyingLeaderCannotDateAnEagerBundleEarly(t *testing.T) {
-	known.Limit(t)
+	known.Bug(t)
 	c := newChain()
 	old := c.Reports()
 	c.Advance(500 * time.Millisecond)

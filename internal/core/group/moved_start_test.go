@@ -39,7 +39,7 @@ func TestAfterTheVoteAGroupWhoseStartWasMovedIsRefusedUnlessItHasWorked(t *testi
 }
 
 func TestAGroupThatWorkedFromAMovedStartIsToldFromASoundOne(t *testing.T) {
-	known.Limit(t)
+	known.Bug(t)
 	f := movedUnderThirdRules(t)
 	f.join(0)
 	f.block()

@@ -452,7 +452,7 @@ func TestABackupThatOutlastsTheNewestCheckpointsIsExportedAndRecovered(t *testin
 
 // The chapters go that the copy has yet to read, and the extracts that replace them are not on its list.
 func TestABackupThatOutlastsOneTopicsRetentionHasTheOtherTopicsEvents(t *testing.T) {
-	known.Limit(t)
+	known.Bug(t)
 	s := start(t, newest, twoTopics)
 	kept := s.produce("a", firstLane)
 	brief := s.produce("b", lane.ID{Topic: wire.TopicID(s.Keys.Cluster.TopicNamed("brief").GetId())})
@@ -475,7 +475,7 @@ func TestABackupThatOutlastsOneTopicsRetentionHasTheOtherTopicsEvents(t *testing
 
 // The copy has read its newest checkpoint before the proof was added, and has outlasted its votes.
 func TestABackupWhoseNewestCheckpointHasNoProofIsRecovered(t *testing.T) {
-	known.Limit(t)
+	known.Bug(t)
 	s := start(t, newest)
 	add := s.produce("a", firstLane)
 	for range 22 {

@@ -13,3 +13,5 @@
 **Cost.** None: the look was there before.
 
 **Found by** the model that fixed the archives.
+
+What remains is open, and `TestAServiceWithoutConditionalPutsKeepsARivalsLaterHead` is marked for it.

@@ -36,6 +36,25 @@ It also missed damage in a frame's tag or length. A start now takes half of a ta
 
 **Cost.** A frame that a power loss tore keeps its space, and `inspect` names it until the next checkpoint. Bundles are spliced one at a time, a few seconds apart.
 
+### A tag that is wholly gone
+
+Such a frame cannot be told from one that was left in a file which is being used again. But nothing needs to tell them apart. Where a frame is due, a start now copies into memory any whose checksum holds under another tag. It counts neither as held nor as damage, and goes only to a broker that asks for it by its hash. `TestSuchABundleOutlivesTheLossOfEachCopysWholeTag` has lost its mark.
+
+| Not chosen, on paper | Why |
+|---|---|
+| To write after such frames, as after damaged ones | Files that are used again begin with one, so an ordinary start would pass over empty segments |
+| To derive a file's new tag from its old one | One leaked name would give all later tags, and a payload could then pass for a frame |
+
+It costs a start one more read for each segment that it scans, and up to 16 MiB of memory until that segment expires. The next write still takes the frame's place, so a second start before the splice loses that copy.
+
+## The same bit in every copy of a bundle
+
+**How it showed.** One flipped bit, alike in each copy, lost all 2,937 events of a bundle.
+
+**Fix.** A frame's checksum locates one bit, as a summary's does. A broker flips that back in the remains that it gives, and the bundle's hash then decides. `TestABundleOutlivesTheSameFlippedBitInEveryCopy` fails without it.
+
+**Cost.** The search takes a step for each bit of a damaged bundle, whenever its remains are asked for. With worse damage it points at a sound bit in under one case of a hundred, which is one more fault for the splice. Tests that need a loss or a splice flipped one bit in each copy, and now flip two.
+
 ## A chapter that is lost everywhere
 
 **How it showed.** Its events could be neither read nor voted lost, so groups, backups and retention stopped there.
@@ -61,7 +80,7 @@ No fix of these was built.
 | What happens | Marked test | What a fix would take |
 |---|---|---|
 | Sound events must be voted lost if their chapter has more than a bit wrong in the same place everywhere | `TestEventsOutliveTheSameDamageInEveryCopyOfTheirChaptersIndex` | Parity in each chapter's file, which is a new format |
-| A bundle that is in no chapter yet is lost if every copy has lost over half of its frame's tag, and all brokers restart | `TestSuchABundleOutlivesTheLossOfEachCopysWholeTag` | A way to tell such a frame from one that was left in a file which is being used again |
+| A bundle that is in no chapter yet is lost if every copy has lost over half of its frame's tag, and each broker starts twice before the splice | `TestABundleWithAnotherTagOutlastsASecondStart` | To store such a bundle again if the state has yet to order it, which a store does not know |
 | At most 6,000 ranges can be voted lost, and a lost chapter takes one for each lane that grew in it | `TestAnyNumberOfRangesCanBeVotedLost` | A list outside the configuration, which every proposal, checkpoint and archive's head carries whole |
 | After a restore from one backup, an extract of earlier rules with lost events stays at that broker | `TestAnEarlierRulesExtractWithLostEventsSpreadsFromTheOnlyBackup` | A second vote, on its hash. Running hashes prove its events, but not their heights or signatures, so a liar that claimed the only copy could forge those |
 

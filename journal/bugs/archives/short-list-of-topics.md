@@ -19,3 +19,5 @@ That alone would leave three ways to a short list: a kill between a head and the
 **Cost.** One listing for each copy, check and start. With a key that may not list, `verify` still goes by the list, until an archiver of this release has mended it. `copy` at first did so too, and could thus still leave out a topic and succeed. It now copies what the list names, and then fails. `TestAKeyThatMayNotListGoesByTheListButMakesNoCopyThatPassesForWhole` replaces `TestAKeyThatMayNotListGoesByTheList`, which demanded that success.
 
 **Tests.** `TestTopicsThatAreListedAtOnceAllStay`, also in SeaweedFS, and the script `archive-short-list` fail without the fix.
+
+**`verify` did the same.** A model that read this file noted that `verify` could thus pass an archive with a damaged topic that it never saw. It now checks what the list names and then fails, as `copy` does, so an auditor's key must be able to list. `TestAKeyThatMayNotListGoesByTheListButPassesNothingForWhole` replaces the test above, which demanded that `verify` pass.

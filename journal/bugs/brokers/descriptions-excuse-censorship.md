@@ -15,3 +15,5 @@
 **Tests.** `TestFreshDescriptionsExcuseALeaderForNoOtherRequestOfTheirMember` fails without the fix. `TestOneBlockOfAnHonestLeaderMeetsWhatEveryFollowerForwardsOfAFlood` fails without the leader's half of it.
 
 **Found by** an independent tester of the core (a model), on real processes.
+
+What is left is open, and `TestFreshLightRequestsExcuseALeaderForNoOlderHeavyOne` is marked for it.

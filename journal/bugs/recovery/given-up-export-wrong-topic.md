@@ -20,6 +20,8 @@ An envelope is bound to a hash of the blocks up to its version, and a packed val
 
 **Cost.** One more file at such a recovery, which the fifth release's export calls unreadable.
 
+**The writer was blamed.** Where no folder has that vote, the export said "its writer encrypted it wrongly", or that a compressed value was damaged. Without the vote, a sound event and a malformed one look the same, so it now says that the vote was probably given up. The end of the same script shows it. It costs nothing, and a model found it by running the marked test below.
+
 **Still open.** If every voter has lost the vote's block, and a store still has later events, no disk has that hash or dictionary. A writer that named the oldest version with the same readers would narrow this to lost changes of readers, which was not tried. `TestAnEventOpensThoughAnUnrelatedVoteBeforeItIsLost` is marked.
 
 **Found by** an independent tester of upgrades (a model), on real processes.
