@@ -44,7 +44,7 @@ Each part is **fixed**, **open** or **argued**. An open one has a marked test an
 | 19 | [Six looser bounds](hostile-costs.md#looser-bounds), and two floods of relays that were never measured | Not tried | Each is a cost, and none is known to lose or misstate anything. None has a marked test |
 | 20 | A member's light requests keep out its heavy ones | Open | `TestFreshLightRequestsExcuseALeaderForNoOlderHeavyOne`. The member must itself fill its share of every block. A share's last request may overfill it, so a leader could owe that place to the soonest heavy one. That changes when leaders are blamed, and was not built |
 | 20 | Liars raise the least delay to a second | Argued | While an honest broker is silent, every quorum has a liar, and each block really waits for it. It answers just as a far broker would, for which the window must be that wide |
-| 21 | Go 1.26.8 has advisories | Fixed, where Go may fetch a toolchain | `TestTheProgramAsksForAPatchedGo`, and [what is left](../bugs/keys/old-standard-library.md) |
+| 21 | Go 1.26.8 has advisories | Open | [No later patch release can be tested here](../bugs/keys/old-standard-library.md). It has no marked test |
 
 ## An expired reader opens later private events
 

@@ -1,13 +1,11 @@
-# Programs were built with a Go that has known holes
+# The program is built with whatever Go 1.26 is installed (open)
 
-**Found by** a model, which counted 17 advisories against Go 1.26.8.
+**How it showed.** Go 1.26.8, which runs the tests, has 17 advisories in its standard library.
 
-**Cause.** `go.mod` named no toolchain, so any Go 1.26 built the program with its own standard library.
+**Cause.** `go.mod` names no patch release.
 
-**Fix.** It names 1.26.12, which the module proxy serves. A Go with its default settings fetches that. To raise the `go` line would force it on everyone, but Go 1.26.8 could then build nothing offline, and nor could a program that imports the client.
+**What was tried.** `go.mod` named 1.26.12 as its toolchain for a while, and that was undone. The machines that run the tests allow no other patch release of 1.26, so users would have got a compiler under which the suite had never run. The manual says to use the latest patch release, which is no fix.
 
-**What is left.** With `GOTOOLCHAIN=local`, as on the machine that runs the tests, the installed Go builds as before. So the whole suite has not run under 1.26.12. The advisories were not checked against it, since their database was out of reach.
+**Test.** None.
 
-**Test.** `TestTheProgramAsksForAPatchedGo`.
-
-**Cost.** One download. An older Go that has no network needs `GOTOOLCHAIN=local`.
+**Found by** a model that collected what the journal admits.
