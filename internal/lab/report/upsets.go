@@ -99,5 +99,8 @@ func (b *builder) addUpsets(g *Group, spec scenario.Group, p99s []time.Duration)
 		if drained := handled[min(ended, calm, len(handled)):min(calm, len(handled))]; len(drained) > 0 {
 			u.DrainRate, u.PeakRate = sum(drained)/uint64(calm-ended), slices.Max(drained)
 		}
+		if goal := b.scenario.LevelWithin.Duration; goal > 0 && time.Duration(u.Usual) > goal {
+			b.problem("%s was not level within %v of the %v", spec.Name, goal, u)
+		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 func seconds(n time.Duration) Millis { return Millis(n * time.Second) }
 
 // upsetsOf reports on a run of 40 s with no acknowledgement from 20 to 25 s, in which events are late until a given second.
-func upsetsOf(t *testing.T, lateUntil int, changes ...string) Group {
+func upsetsOf(t *testing.T, lateUntil int, changes ...string) *Report {
 	t.Helper()
 	s, err := scenario.Parse("test", []byte(`duration = "40s"
 		load = {rate = 100, producers = 1}
@@ -25,9 +25,9 @@ func upsetsOf(t *testing.T, lateUntil int, changes ...string) Group {
 	b.sent.AckedByMilli = slices.Repeat([]bool{true}, 40_000)
 	clear(b.sent.AckedByMilli[20_000:24_999])
 	p99s := slices.Concat(slices.Repeat([]time.Duration{9 * time.Second}, lateUntil), slices.Repeat([]time.Duration{50 * ms}, 40-lateUntil))
-	g := Group{RateBySecond: slices.Concat(make([]uint64, 15), []uint64{350}, slices.Repeat([]uint64{200}, 24))}
-	b.addUpsets(&g, s.Groups[0], p99s)
-	return g
+	b.RateBySecond = slices.Concat(make([]uint64, 15), []uint64{350}, slices.Repeat([]uint64{200}, 24))
+	b.addUpsets(&b.Group, s.Groups[0], p99s)
+	return b.Report
 }
 
 func TestABacklogThatLastsForMostOfARunIsNotTakenForUsual(t *testing.T) {
@@ -38,6 +38,18 @@ func TestABacklogThatLastsForMostOfARunIsNotTakenForUsual(t *testing.T) {
 	}
 	if u := upsetsOf(t, 40).Upsets[0]; u.Usual != Millis(record.Never) || u.DrainRate != 206 {
 		t.Errorf("with no end to it: %v", u)
+	}
+}
+
+func TestEachUpsetIsHeldToTheScenariosGoal(t *testing.T) {
+	// The late start ends at 15 s, and the outage at 25 s.
+	for _, c := range []struct {
+		goal              string
+		lateUntil, missed int
+	}{{"0s", 40, 0}, {"15s", 30, 0}, {"14s", 30, 1}, {"4s", 30, 2}, {"1h", 40, 2}} {
+		if problems := upsetsOf(t, c.lateUntil, "level_within="+c.goal).Problems; len(problems) != c.missed {
+			t.Errorf("with a goal of %s, and events late for %d s: %q", c.goal, c.lateUntil, problems)
+		}
 	}
 }
 
