@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/spool"
 )
@@ -26,6 +28,28 @@ func TestOnlyOwnersReadTheSpoolsFiles(t *testing.T) {
 	owner.subscribe(10_000, 0)
 	if r.RunFor(5 * ms); r.reads != 1 || owner.lastPart() == nil {
 		t.Errorf("the owner was sent %d events, after %d reads of bundles", owner.lastPart().GetEnd(), r.reads)
+	}
+}
+
+// slowSiblings take a second to say that they have nothing.
+type slowSiblings struct{}
+
+func (slowSiblings) Look(l loop.Loop, _ spoollink.Stamp, ask spool.Ask, done func(spool.Piece)) {
+	l.After(time.Second, func() { done(spool.Piece{Next: ask.To}) })
+}
+
+func TestAThrottledConsumerMayHangUpWhileSpoolsAreSearched(t *testing.T) {
+	r := lateRig(t)
+	r.feed.cfg.Siblings = slowSiblings{}
+	a, p := r.feed.accountOf(2), r.reader(2)
+	p.subscribe(plenty, 0)
+	a.spend(100 << 20)
+	if p.subscribe(plenty, 1); a.reads != 1 || len(a.waiting) != 1 {
+		t.Fatalf("%d reads are under way, and %d consumers wait for the share", a.reads, len(a.waiting))
+	}
+	p.conn.Close()
+	if r.RunFor(2 * time.Second); a.reads+a.subscriptions > 0 {
+		t.Errorf("%d reads and %d subscriptions are left", a.reads, a.subscriptions)
 	}
 }
 
