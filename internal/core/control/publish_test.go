@@ -123,7 +123,8 @@ func TestAMemberPublishesOnceInTenMinutesAfterABurst(t *testing.T) {
 func TestOtherPublicationsNeverUseUpThoseThatRevocationsNeed(t *testing.T) {
 	c := keyedChain(newChain())
 	next := byte(1)
-	for ; publish(c, 1, generation(c, next)) == nil; next++ {
+	for publish(c, 1, generation(c, next)) == nil {
+		next++
 	}
 	for revoked := range 17 {
 		if refusal := do(c, c.Revoke(c.Keys.Credential(1, identity.Reader))).GetRefusal(); refusal != nil {
