@@ -22,6 +22,8 @@ Times are for the default settings.
 
 A lane that is asked back counts toward the limit of a member that is held back, since it now stays for longer.
 
+Six findings and excuses went, and about as many came. So the judge is no smaller, though two of the new ones only bound the others.
+
 | Gone | Why it is not needed |
 |---|---|
 | `inherited`, and the take with no notice | Rule 4 covers a colleague's heir |
@@ -106,7 +108,9 @@ Asking sooner, carrying the overrun and treating a lane as in doubt were judged 
 
 ## What remains
 
-- **One hostile member has 9.6 s.** No rule can give an honest call or Java's first commit that time and deny it to a liar. `TestOneHostileMemberDelaysAnEventByAtMostSevenSeconds` is marked. A member can also keep new lanes 8 s late without blame, by leaving each before it is asked, until its flaps hold it back.
+- **One hostile member has 9.6 s.** No rule can give an honest call or Java's first commit that time and deny it to a liar. `TestOneHostileMemberDelaysAnEventByAtMostSevenSeconds` is marked. A member can also keep new lanes 8 s late without blame, by leaving each before it is asked, until its flaps hold it back. It can keep one lane in 64 as late by committing a part every 5 s.
 - **Java's consumer can lose a late lane that it inherits,** since the lane's time is mostly spent. `TestJavasConsumerKeepsTheLateLanesThatItInherits` is marked.
+- **An heir that is slow to gain has little time.** The table of bounds is for the model's 20 usual seeds. In 2 of 100 with padded lanes, an honest heir lost ground for seconds on such a backlog. In one an event waited 11.3 s beside one hostile member, and in the other heirs were asked for 12 lanes. `TestPaddedLanesNeitherPassTheBoundsNorCostASlowHeirItsLanes` is marked.
+- **Java's defaults fit with under a second to spare.** With six clusters and their consumers on four busy cores, 5 runs of 12 lost a lane or more. That was with half a second less for a first commit than it has now.
 - **A call of over 3.5 s is cut off if its lane is asked for as it begins,** and an heir's can have less. The table above shows how often uneven calls are so long. No sizer can foresee events that turn many times dearer at once.
 - Nothing ran at full size.

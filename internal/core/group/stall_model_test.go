@@ -133,33 +133,44 @@ func TestNoMixOfMembersLetsHostileOwnersPassTheBoundsOrHarmHonestOnes(t *testing
 		"in lanes that they pad":         {[]uint64{usualRate, 3 * usualRate, 20 * usualRate, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			eachSeed(t, func(t *testing.T, c *contest) {
-				for _, a := range c.of(0, 1, 2, 3, 4) {
-					a.habit = func(lane uint32, committed, end uint64) (uint64, bool) {
-						return min(end, committed+max(8*c.rates[lane], 8*usualRate, (end-committed)/10)), true
-					}
-				}
-				// They open with two minutes of one trick, since most of their schemes give lanes away.
-				first, period := oneOf(c.rand, c.trick(), atMost(usualRate/2), atMost(usualRate)), oneOf(c.rand, 10, 40, 300, 1000)
-				c.setRates(oneOf(c.rand, test.rates...))
-				for _, a := range c.of(c.hostile...) {
-					a.habit = first
-				}
-				var longest time.Duration
-				for since := time.Duration(0); since < 6*time.Minute; since += blockPeriod {
-					if since >= 2*time.Minute && c.rand.IntN(period) == 0 {
-						c.scheme(test.rates...)
-					}
-					if longest = max(longest, c.advance()); c.blamesAnHonestMember() {
-						t.Fatalf("the penalties are %v", c.describe().Penalties)
-					}
-				}
-				bound := time.Duration(1+len(c.hostile)) * c.stallAge
-				if t.Logf("the longest delay was %v", longest); longest > bound || c.honestLosses() > 0 {
-					t.Errorf("the bound is %v, and honest workers lost %d lanes", bound, c.honestLosses())
-				}
-			})
+			eachSeed(t, func(t *testing.T, c *contest) { c.playMix(t, test.rates...) })
 		})
+	}
+}
+
+// An honest heir that needs seconds to gain on a padded backlog has what a hostile owner left of their two turns.
+func TestPaddedLanesNeitherPassTheBoundsNorCostASlowHeirItsLanes(t *testing.T) {
+	known.Bug(t)
+	for _, seed := range []uint64{32, 97} {
+		playSeed(t, seed, func(t *testing.T, c *contest) { c.playMix(t, usualRate, 3*usualRate, 20*usualRate, 0) })
+	}
+}
+
+// playMix has the hostile members try their tricks, in lanes with some of those rates.
+func (c *contest) playMix(t *testing.T, rates ...uint64) {
+	for _, a := range c.of(0, 1, 2, 3, 4) {
+		a.habit = func(lane uint32, committed, end uint64) (uint64, bool) {
+			return min(end, committed+max(8*c.rates[lane], 8*usualRate, (end-committed)/10)), true
+		}
+	}
+	// They open with two minutes of one trick, since most of their schemes give lanes away.
+	first, period := oneOf(c.rand, c.trick(), atMost(usualRate/2), atMost(usualRate)), oneOf(c.rand, 10, 40, 300, 1000)
+	c.setRates(oneOf(c.rand, rates...))
+	for _, a := range c.of(c.hostile...) {
+		a.habit = first
+	}
+	var longest time.Duration
+	for since := time.Duration(0); since < 6*time.Minute; since += blockPeriod {
+		if since >= 2*time.Minute && c.rand.IntN(period) == 0 {
+			c.scheme(rates...)
+		}
+		if longest = max(longest, c.advance()); c.blamesAnHonestMember() {
+			t.Fatalf("the penalties are %v", c.describe().Penalties)
+		}
+	}
+	bound := time.Duration(1+len(c.hostile)) * c.stallAge
+	if t.Logf("the longest delay was %v", longest); longest > bound || c.honestLosses() > 0 {
+		t.Errorf("the bound is %v, and honest workers lost %d lanes", bound, c.honestLosses())
 	}
 }
 
