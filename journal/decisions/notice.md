@@ -103,7 +103,7 @@ Asking sooner, carrying the overrun and treating a lane as in doubt were judged 
 - `TestALaneIsAskedBackForLoadOnlyAfterALongWaitBehindItsWorkersOthers` keeps its cases under the seventh rules. Under the eighth, a lane that drips is asked for after an outage too.
 - `TestAWarningAddsNoSourceForAHungCall` waits 10 s for the lane to go, and not 8. `TestTheLogsSayWhyALaneStalled` allows the ask to come a review later.
 - `TestSlowPollCostsALaneAndItsCommitOnlyPastTheStallAge` first makes one prompt commit, and lets the other member's worker be there for 10 s. Its times and outcomes are the same.
-- `TestBatchesShrinkAfterACutOnlyAsFarAsThatShortensCalls` no longer wants other lanes to start again from one event, and has the new budget.
+- `TestBatchesShrinkAfterACutOnlyAsFarAsThatShortensCalls` wants other lanes to start again from one event only if no call has succeeded yet, and has the new budget.
 - `TestRoguesGainLittleByArrivingInAStormOrOneByOne` keeps its limits, and is marked. `TestRoguesGainOnlyTheTimeOfAFirstCommitByArrivingInAStormOrOneByOne` holds the present ones.
 
 ## What remains

@@ -113,6 +113,8 @@ func (s *Limits) CutOff(id lane.ID, offset uint64, events int, budget Budget) {
 		if z.most, z.cutEnd = 1, offset+uint64(events); z.fixed > budget.Call {
 			z.most = max(events/2, 1)
 		}
+		// Until a call succeeds, nothing says that other lanes are cheaper. Each that it inherits would be cut off too.
+		s.latest[id.Topic] = cmp.Or(s.latest[id.Topic], z.most)
 	})
 }
 

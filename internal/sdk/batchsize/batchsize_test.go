@@ -47,10 +47,10 @@ func TestBatchesShrinkAfterACutOnlyAsFarAsThatShortensCalls(t *testing.T) {
 		first, other, settle int  // the next size, another lane's, and the largest that it comes to
 	}{
 		"quick calls":              {time.Millisecond, time.Microsecond, true, 1, full, full},
-		"slow events":              {time.Millisecond, 100 * time.Millisecond, false, 1, firstBatch, 22},
-		"very slow events":         {time.Millisecond, 8 * time.Second, false, 1, firstBatch, 1},
+		"slow events":              {time.Millisecond, 100 * time.Millisecond, false, 1, 1, 22},
+		"very slow events":         {time.Millisecond, 8 * time.Second, false, 1, 1, 1},
 		"slow whatever their size": {20 * time.Second, time.Microsecond, true, full / 2, full, full},
-		"that, cut at once":        {20 * time.Second, time.Microsecond, false, 1, firstBatch, full},
+		"that, cut at once":        {20 * time.Second, time.Microsecond, false, 1, 1, full},
 	} {
 		var s sizedCalls
 		if c.worked {
