@@ -99,3 +99,14 @@ func TestMembersShareTheBytesThatMayBeRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreFindsItsVotersArchive(t *testing.T) {
+	voter, err := New(t.Context(), Config{Place: Place{URL: t.TempDir()}})
+	store, storeErr := New(t.Context(), Config{})
+	if err = errors.Join(err, storeErr); err != nil {
+		t.Fatal(err)
+	}
+	if store.Follow(voter.Place()); !store.Exists() {
+		t.Errorf("it has none, after being told %q", voter.Place())
+	}
+}

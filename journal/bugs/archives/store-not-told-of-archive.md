@@ -4,7 +4,7 @@
 
 **Cause.** A voter tells its stores where its archive is, as JSON. Temporary S3 keys had added a function to that value, which JSON cannot encode, and the error was dropped. So a store with no setting of its own had no archive. The script mostly passed, probably because its reader was served by the voter and not by the store. That was not checked.
 
-**Fix.** The function is left out of the encoding. Such a store gets the keys that its voter started with, so with temporary keys it needs its own `archive` and `s3` settings.
+**Fix.** The function was left out of the encoding. Temporary keys have since been taken out, and the test stays, since the error is still dropped.
 
 **Test.** `TestAStoreFindsItsVotersArchive`, which failed without the fix.
 
