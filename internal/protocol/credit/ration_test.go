@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // evenlyLate has every lane of some members late, and all else on time.
@@ -76,6 +77,19 @@ func TestARationKeepsDeliveryNearItsCapacityAndEndsWithTheShortage(t *testing.T)
 	if s.Events() != 0 {
 		t.Errorf("the ration is still %.0f", s.Events())
 	}
+}
+
+func TestADeepBacklogGetsNearlyAllOfTheServersUntilItIsGone(t *testing.T) {
+	known.Bug(t)
+	const offered, backlog = 1000, 60_000
+	s := &servers{capacity: 1000, backlog: backlog}
+	// With no appends at all, they would take 100 ln(1500/900) seconds, which is 51.
+	for range 75 {
+		if s.second(offered); s.backlog < offered {
+			return
+		}
+	}
+	t.Errorf("the backlog is still %.0f", s.backlog)
 }
 
 func TestAGroupThatIsSlowByItselfDoesNotProlongARation(t *testing.T) {
