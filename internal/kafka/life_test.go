@@ -45,6 +45,21 @@ func TestARefusedConsumerThatKeepsItsPartitionsGetsNothingForAsLongAsItFetches(t
 	})
 }
 
+func TestARefusedConsumerGetsNoCommittedEventBetweenARestartAndItsNextJoin(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		c := r.join("c", group)
+		wantCode(t, ask[*kmsg.JoinGroupResponse](c.wire, joinRequest(group, c.id, "other", nil)).ErrorCode, kerr.InconsistentGroupProtocol)
+		r.fill(0, tallylog.Event{})
+		heir := r.join("heir", group)
+		heir.one(0)
+		wantCode(t, heir.commit(1), nil)
+		r.whileDown(func() {})
+		r.dial("c").wantFetched(topic, 0, 0, 0)
+		r.dial("reader").wantFetched(topic, 0, 0, 1)
+	})
+}
+
 func TestARefusedKIP848ConsumerGetsNothingUntilItHasLetGo(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)

@@ -350,19 +350,23 @@ func TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord(t *testing.T) {
 		poll, lane, record time.Duration
 		topics, events     int
 		within             time.Duration
+		singles            int // polls of one record, before the backlog
 	}{
-		"a poll takes just under a turn": {poll: 950 * ms, events: 100, within: 25 * time.Second},
-		"a poll takes just over a turn":  {poll: 1020 * ms, events: 100, within: 30 * time.Second},
-		"a poll takes four turns":        {poll: 4000 * ms, events: 20, within: 70 * time.Second},
-		"each lane has a cost":           {lane: 50 * ms, events: 100, within: 25 * time.Second},
-		"most topics are quiet":          {poll: 300 * ms, topics: 3, events: 100, within: 10 * time.Second},
-		"each record has a cost":         {record: 30 * ms, events: 20, within: 21 * time.Second},
-		"both have":                      {poll: 2000 * ms, record: 10 * ms, events: 40, within: 60 * time.Second},
+		"a poll takes just under a turn":  {poll: 950 * ms, events: 100, within: 25 * time.Second},
+		"a poll takes just over a turn":   {poll: 1020 * ms, events: 100, within: 30 * time.Second},
+		"a poll takes four turns":         {poll: 4000 * ms, events: 20, within: 70 * time.Second},
+		"the first polls have one record": {poll: 3000 * ms, singles: 3, events: 10, within: 50 * time.Second},
+		"each lane has a cost":            {lane: 50 * ms, events: 100, within: 25 * time.Second},
+		"most topics are quiet":           {poll: 300 * ms, topics: 3, events: 100, within: 10 * time.Second},
+		"each record has a cost":          {record: 30 * ms, events: 20, within: 21 * time.Second},
+		"both have":                       {poll: 2000 * ms, record: 10 * ms, events: 40, within: 60 * time.Second},
 	} {
 		madeup.Run(t, name, func(t *testing.T) {
 			topics := []string{topic, "b", "c", "d"}[:1+c.topics]
 			r := newRig(t, groupOver(lanes, topics...))
-			r.spread(lanes, c.events, 0)
+			if c.singles == 0 {
+				r.spread(lanes, c.events, 0)
+			}
 			member, join := &classic{wire: r.dial("c"), group: group}, joinRequest(group, "", topic, nil)
 			join.Protocols[0].Metadata = (&kmsg.ConsumerMemberMetadata{Topics: topics}).AppendTo(nil)
 			joined := ask[*kmsg.JoinGroupResponse](member.wire, join)
@@ -374,6 +378,15 @@ func TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord(t *testing.T) {
 			commit.Topics[0].Partitions = offsets
 			for lane := range offsets {
 				offsets[lane].Partition = int32(lane)
+			}
+			for single := range c.singles {
+				r.fill(0, tallylog.Event{})
+				offsets[0].Offset += int64(len(fetcher.fetchOn(request)))
+				time.Sleep(c.poll)
+				wantCode(t, ask[*kmsg.OffsetCommitResponse](member.wire, commit).Topics[0].Partitions[0].ErrorCode, nil)
+				if single == c.singles-1 {
+					r.spread(lanes, c.events, 0)
+				}
 			}
 			began, handled, sizes := time.Now(), 0, []int{}
 			for ahead := fetcher.fetchOn(request); handled < lanes*c.events; {

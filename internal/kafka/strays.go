@@ -65,6 +65,11 @@ func (f fence) left(number int, offset uint64) uint64 {
 	return stop - offset
 }
 
+// hasPassed reports whether the group has committed an event.
+func (f fence) hasPassed(number int, offset uint64) bool {
+	return number < len(f.lanes) && offset < f.lanes[number].Committed
+}
+
 // boundsOf returns those that a group has in one of its topics.
 func (c *catalog) boundsOf(group, topic string) *wire.GroupBounds {
 	cluster := blocking.Of(c.client).Cluster()
@@ -173,6 +178,10 @@ func (c fetching) leftToStray(w wanted) (left uint64, maybe bool) {
 	for _, one := range fences {
 		if time.Since(o.since) < one.lasts && (traced || !o.lookedUp && o.since.Sub(c.started) < one.lasts) {
 			left, maybe = min(left, one.left(w.lane, w.offset)), true
+			// It may have been refused before the restart, long ago, and this gateway knows that only from its next join.
+			if traced && time.Since(c.started) < one.lasts && one.hasPassed(w.lane, w.offset) {
+				left = 0
+			}
 		}
 	}
 	return left, maybe

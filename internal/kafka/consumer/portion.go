@@ -15,6 +15,8 @@ const (
 	uncommittedPortion = 512
 	// TurnsInPatience leaves time for the answer that a client has fetched ahead, a heartbeat and a commit.
 	TurnsInPatience = 5
+	// sizesApart is the least ratio of two answers' sizes that shows what a record costs.
+	sizesApart = 1.3
 )
 
 // portion is how many records one answer may give a consumer: about what it commits in a turn. Many clients commit
@@ -63,7 +65,7 @@ func (p *portion) learn(c cost) {
 	if small.records > large.records {
 		small, large = large, small
 	}
-	if large.records < 1.3*small.records {
+	if large.records < sizesApart*small.records {
 		return
 	}
 	if p.known = c; small.records > 0 {
@@ -79,11 +81,15 @@ func (p *portion) resize(c cost, atMost time.Duration) {
 	allowed := max(min(p.turn, (patience-p.fixed)/3), p.turn/8) // so that a doubled answer still ends in time
 	switch {
 	case c.took-p.fixed > allowed:
-		part := min(float64(allowed)/float64(c.took-p.fixed), 2.0/3)
+		part, least := min(float64(allowed)/float64(c.took-p.fixed), 2.0/3), 1
 		if c.took < patience { // it can afford to find out first whether fewer are any quicker
-			part = max(part, 0.5)
+			if part = max(part, 0.5); 2*c.records < float64(p.most) { // there were no more to give
+				least = firstPortion
+			}
 		}
-		p.most = min(p.most, max(int(c.records*part), 1))
+		if p.most = min(p.most, max(int(c.records*part), least)); c.records < sizesApart && 2*c.took < patience {
+			p.most = max(p.most, 2) // only a larger answer can now show a fixed cost
+		}
 	case atMost-p.fixed <= allowed:
 		p.most = max(p.most, int(min(2*c.records, math.MaxInt32)))
 	}

@@ -16,9 +16,11 @@ An independent tester (a model) found both, in [fixes](../../decisions/kafka-ord
 
 **The fix.** The portion now doubles until its records take over a turn, and is then cut by at least a third. Two sizes give a line, and so the cost of a poll that has no records, which is no longer counted. All topics share one portion. A slow consumer gets several records of each lane, so that a cost for each lane shows as a fixed one.
 
+**A hole in that fix.** Another tester (a model) started such a program on a quiet topic. Its first poll had one record, so its portion was cut to one, and no second size ever came: the lag was 4,483. An answer that the portion did not bind now cuts it no lower than its first size, and a portion of one tries two if that would be in time.
+
 **The option that lost,** on paper, was to aim at a longer poll. Any aim leaves a fixed cost just above it that shrinks the portion to one record.
 
-**Test.** Six of the seven cases of `TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord` failed before.
+**Test.** Seven of the eight cases of `TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord` failed before.
 
 **Cost.** A listener that pays for each record has polls of up to two turns, where it had one. One with a fixed cost takes 10 to 50 s to reach large answers after it joins.
 

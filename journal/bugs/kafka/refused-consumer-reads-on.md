@@ -8,8 +8,10 @@ An independent tester (a model) found it.
 
 **The fix.** A refused join that lists partitions marks its caller in those topics, and so does a subscription that stops fitting (`refused.go`). Such a caller is served only the lanes that its consumers hold. The mark ends when a join is let in or lists no partition, or after a minute with no refusal and no fetch. A restarted gateway marks it again at its next join. In the same trial no payment now came twice, and none in the pause.
 
+**A hole in that fix.** Another tester (a model) restarted the gateway. The refused consumer's fetch came before its join, and it got 8,560 records, nearly all of which the new owner had committed. For `handoff_deadline` and 10 s after a start, a client id that has consumed the topic now gets no committed event outside its consumers' lanes. It can still get uncommitted ones until that join, as any consumer can that has yet to hear of a restart. `TestARefusedConsumerGetsNoCommittedEventBetweenARestartAndItsNextJoin` failed before.
+
 **The option that lost.** The tester's patch answered `ILLEGAL_GENERATION`, at which two versions of librdkafka let go. It rests on one client's habit, and the fence alone was enough.
 
 **Tests.** `TestARefusedConsumerThatKeepsItsPartitionsGetsNothingForAsLongAsItFetches` and `TestARefusedKIP848ConsumerGetsNothingUntilItHasLetGo` failed before.
 
-**Cost.** A reader with a refused consumer's client id waits too, unless it has looked its start up. The log tells it to take an id of its own.
+**Cost.** A reader with a refused consumer's client id waits too, unless it has looked its start up. The log tells it to take an id of its own. Just after a start, a reader with any consumer's id waits while it is behind the group.
