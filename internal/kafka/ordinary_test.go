@@ -343,64 +343,77 @@ func TestAConsumerThatWaitsForManyBytesGetsItsFewRecordsInTimeToKeepItsLane(t *t
 	})
 }
 
-// Each polls as Java does, with one answer fetched ahead, and commits after each poll.
+// poller polls 32 lanes as Java does, with one answer fetched ahead, and commits after each poll.
+type poller struct {
+	poll, lane, record time.Duration
+	topics, events     int
+	within             time.Duration
+	singles            int // polls of one record, before the backlog
+}
+
+func TestAProgramWhoseLanesTakeNearlyTheStallAgeGetsLargeAnswers(t *testing.T) {
+	known.Bug(t)
+	poller{lane: 140 * time.Millisecond, events: 40, within: 90 * time.Second}.drain(t)
+}
+
 func TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord(t *testing.T) {
-	const lanes, ms = 32, time.Millisecond
-	for name, c := range map[string]struct {
-		poll, lane, record time.Duration
-		topics, events     int
-		within             time.Duration
-		singles            int // polls of one record, before the backlog
-	}{
+	const ms = time.Millisecond
+	for name, c := range map[string]poller{
 		"a poll takes just under a turn":  {poll: 950 * ms, events: 100, within: 25 * time.Second},
 		"a poll takes just over a turn":   {poll: 1020 * ms, events: 100, within: 30 * time.Second},
 		"a poll takes four turns":         {poll: 4000 * ms, events: 20, within: 70 * time.Second},
 		"the first polls have one record": {poll: 3000 * ms, singles: 3, events: 10, within: 50 * time.Second},
 		"each lane has a cost":            {lane: 50 * ms, events: 100, within: 25 * time.Second},
+		"each lane has a high cost":       {lane: 100 * ms, events: 40, within: 50 * time.Second},
 		"most topics are quiet":           {poll: 300 * ms, topics: 3, events: 100, within: 10 * time.Second},
 		"each record has a cost":          {record: 30 * ms, events: 20, within: 21 * time.Second},
 		"both have":                       {poll: 2000 * ms, record: 10 * ms, events: 40, within: 60 * time.Second},
 	} {
-		madeup.Run(t, name, func(t *testing.T) {
-			topics := []string{topic, "b", "c", "d"}[:1+c.topics]
-			r := newRig(t, groupOver(lanes, topics...))
-			if c.singles == 0 {
+		t.Run(name, c.drain)
+	}
+}
+
+func (c poller) drain(t *testing.T) {
+	const lanes = 32
+	madeup.Test(t, func(t *testing.T) {
+		topics := []string{topic, "b", "c", "d"}[:1+c.topics]
+		r := newRig(t, groupOver(lanes, topics...))
+		if c.singles == 0 {
+			r.spread(lanes, c.events, 0)
+		}
+		member, join := &classic{wire: r.dial("c"), group: group}, joinRequest(group, "", topic, nil)
+		join.Protocols[0].Metadata = (&kmsg.ConsumerMemberMetadata{Topics: topics}).AppendTo(nil)
+		joined := ask[*kmsg.JoinGroupResponse](member.wire, join)
+		member.id, member.generation = joined.MemberID, joined.Generation
+		ask[*kmsg.SyncGroupResponse](member.wire, &kmsg.SyncGroupRequest{Group: group, MemberID: member.id, Generation: member.generation})
+
+		fetcher, request, commit := r.dial("c"), fetchRequest(make([]int64, lanes)...), member.commitRequest(0)
+		offsets := make([]kmsg.OffsetCommitRequestTopicPartition, lanes)
+		commit.Topics[0].Partitions = offsets
+		for lane := range offsets {
+			offsets[lane].Partition = int32(lane)
+		}
+		for single := range c.singles {
+			r.fill(0, tallylog.Event{})
+			offsets[0].Offset += int64(len(fetcher.fetchOn(request)))
+			time.Sleep(c.poll)
+			wantCode(t, ask[*kmsg.OffsetCommitResponse](member.wire, commit).Topics[0].Partitions[0].ErrorCode, nil)
+			if single == c.singles-1 {
 				r.spread(lanes, c.events, 0)
 			}
-			member, join := &classic{wire: r.dial("c"), group: group}, joinRequest(group, "", topic, nil)
-			join.Protocols[0].Metadata = (&kmsg.ConsumerMemberMetadata{Topics: topics}).AppendTo(nil)
-			joined := ask[*kmsg.JoinGroupResponse](member.wire, join)
-			member.id, member.generation = joined.MemberID, joined.Generation
-			ask[*kmsg.SyncGroupResponse](member.wire, &kmsg.SyncGroupRequest{Group: group, MemberID: member.id, Generation: member.generation})
-
-			fetcher, request, commit := r.dial("c"), fetchRequest(make([]int64, lanes)...), member.commitRequest(0)
-			offsets := make([]kmsg.OffsetCommitRequestTopicPartition, lanes)
-			commit.Topics[0].Partitions = offsets
-			for lane := range offsets {
-				offsets[lane].Partition = int32(lane)
+		}
+		began, handled, sizes := time.Now(), 0, []int{}
+		for ahead := fetcher.fetchOn(request); handled < lanes*c.events; {
+			polled := ahead
+			ahead, handled, sizes = fetcher.fetchOn(request), handled+len(polled), append(sizes, len(polled))
+			for _, lane := range polled {
+				offsets[lane].Offset++
 			}
-			for single := range c.singles {
-				r.fill(0, tallylog.Event{})
-				offsets[0].Offset += int64(len(fetcher.fetchOn(request)))
-				time.Sleep(c.poll)
-				wantCode(t, ask[*kmsg.OffsetCommitResponse](member.wire, commit).Topics[0].Partitions[0].ErrorCode, nil)
-				if single == c.singles-1 {
-					r.spread(lanes, c.events, 0)
-				}
+			takes := c.poll + c.record*time.Duration(len(polled)) + c.lane*time.Duration(len(slices.Compact(polled)))
+			if time.Sleep(takes); takes >= 5*time.Second || time.Since(began) > c.within {
+				t.Fatalf("after %v, the polls have had %v records, and the last took %v", time.Since(began), sizes, takes)
 			}
-			began, handled, sizes := time.Now(), 0, []int{}
-			for ahead := fetcher.fetchOn(request); handled < lanes*c.events; {
-				polled := ahead
-				ahead, handled, sizes = fetcher.fetchOn(request), handled+len(polled), append(sizes, len(polled))
-				for _, lane := range polled {
-					offsets[lane].Offset++
-				}
-				takes := c.poll + c.record*time.Duration(len(polled)) + c.lane*time.Duration(len(slices.Compact(polled)))
-				if time.Sleep(takes); takes >= 5*time.Second || time.Since(began) > c.within {
-					t.Fatalf("after %v, the polls have had %v records, and the last took %v", time.Since(began), sizes, takes)
-				}
-				wantCode(t, ask[*kmsg.OffsetCommitResponse](member.wire, commit).Topics[0].Partitions[0].ErrorCode, nil)
-			}
-		})
-	}
+			wantCode(t, ask[*kmsg.OffsetCommitResponse](member.wire, commit).Topics[0].Partitions[0].ErrorCode, nil)
+		}
+	})
 }

@@ -42,8 +42,7 @@ type Claim struct {
 	// Left is how many events from the offset on all who may take the lane for their own may be given.
 	Left uint64
 	// Portion is how many records its owners may have in a whole answer, and Lanes of how many lanes.
-	// Share is the least of that portion to give a lane.
-	Portion, Lanes, Share int
+	Portion, Lanes int
 	// Hold is how long its events may wait for more to come, since the group holds their age against the owners.
 	Hold time.Duration
 
@@ -99,7 +98,7 @@ func (claim *Claim) add(c ofTopic, l *tallylog.HeldLane) {
 	if uncommitted { // no commit would show how fast it goes over the others
 		claim.Portion = min(claim.Portion, c.portion.most)
 		claim.Hold = min(claim.Hold, c.portion.turn/2)
-		claim.Lanes, claim.Share = min(claim.Lanes, c.portion.lanes()), c.portion.share()
+		claim.Lanes = min(claim.Lanes, c.portion.lanes())
 	}
 	claim.Group, claim.Uncommitted, claim.Behind = c.GroupName, claim.Uncommitted || uncommitted, claim.Behind || !uncommitted
 	switch start := l.Start(); {

@@ -13,13 +13,13 @@ const (
 	firstPortion = 16
 	// uncommittedPortion is the most that fetching alone can earn, since a client may only be filling a queue.
 	uncommittedPortion = 512
-	// TurnsInPatience leaves time for the answer that a client has fetched ahead, a heartbeat and a commit.
+	// TurnsInPatience sets the turn, which is the least time over which a consumer's pace is judged.
 	TurnsInPatience = 5
 	// sizesApart is the least ratio of two answers' sizes that shows what a record costs.
 	sizesApart = 1.3
 )
 
-// portion is how many records one answer may give a consumer: about what it commits in a turn. Many clients commit
+// portion is how many records one answer may give a consumer: what it can commit with a turn of its group's patience to spare. Many clients commit
 // and heed a rebalance only between polls, and the others work through their answers lane by lane. So after
 // a larger answer they would lose their lanes, and what they had handled would be repeated.
 //
@@ -27,8 +27,8 @@ const (
 // The same records over just the time for which it awaited nothing show the most that it can do, and that lowers it.
 // Commits can be seconds apart, so what it fetches raises the portion too, a little way.
 //
-// Fewer records save nothing of what a program spends on each poll whatever its size, so that time is not counted. To
-// learn it, the portion never rests while it binds: it doubles until the records take over a turn, and is then cut.
+// A program may pay for each poll or lane, and not for each record. So the portion grows for as long as polls end in
+// time, and the more quickly once two sizes have shown a fixed cost.
 type portion struct {
 	turn time.Duration
 	most int
@@ -78,30 +78,19 @@ func (p *portion) learn(c cost) {
 func (p *portion) resize(c cost, atMost time.Duration) {
 	p.learn(c)
 	patience := TurnsInPatience * p.turn
-	allowed := max(min(p.turn, (patience-p.fixed)/3), p.turn/8) // so that a doubled answer still ends in time
-	switch {
-	case c.took-p.fixed > allowed:
-		part, least := min(float64(allowed)/float64(c.took-p.fixed), 2.0/3), 1
+	allowed := max(patience-p.turn-p.fixed, p.turn/8)
+	times := func(took time.Duration) float64 { return float64(allowed) / float64(max(took-p.fixed, 1)) }
+	switch part, least := min(times(c.took), 2.0/3), 1; {
+	case times(c.took) < 1:
 		if c.took < patience { // it can afford to find out first whether fewer are any quicker
 			if part = max(part, 0.5); 2*c.records < float64(p.most) { // there were no more to give
 				least = firstPortion
 			}
 		}
-		if p.most = min(p.most, max(int(c.records*part), least)); c.records < sizesApart && 2*c.took < patience {
-			p.most = max(p.most, 2) // only a larger answer can now show a fixed cost
-		}
-	case atMost-p.fixed <= allowed:
-		p.most = max(p.most, int(min(2*c.records, math.MaxInt32)))
+		p.most = min(p.most, max(int(c.records*part), least))
+	case times(atMost) > 1:
+		p.most = max(p.most, int(min(c.records*min(times(atMost), 2), math.MaxInt32)))
 	}
-}
-
-// share is the least that an answer gives of a lane, if that has so many. A slow program may pay
-// for each lane in a poll, and with one record of each it would seem to pay for each record.
-func (p *portion) share() int {
-	if p.known.took < p.turn/2 {
-		return 0
-	}
-	return min(p.most/firstPortion, int(math.Sqrt(float64(p.most)))/2)
 }
 
 // lanes is how many one answer may have records of. A client that commits each by itself, and waits, pays a block for a

@@ -14,15 +14,19 @@ An independent tester (a model) found both, in [fixes](../../decisions/kafka-ord
 
 **The cause.** The portion put all of a poll's time down to its records, so above a turn it fell to one record. It was also divided among the group's topics, even quiet ones, and dealt one record to a lane.
 
-**The fix.** The portion now doubles until its records take over a turn, and is then cut by at least a third. Two sizes give a line, and so the cost of a poll that has no records, which is no longer counted. All topics share one portion. A slow consumer gets several records of each lane, so that a cost for each lane shows as a fixed one.
+**The first fix,** which the last column shows, kept the aim of one turn for the records' own time. The portion doubled and was cut in turn, so that two sizes gave the fixed cost, and a slow consumer got several records of each lane. Another tester (a model) broke it twice. A first poll of one record cut the portion to one for good, and the lag was 4,483. And at 100 ms for each of 32 lanes, the portion settled at about 10, before lanes could be told from records, and the lag was 4,073.
 
-**A hole in that fix.** Another tester (a model) started such a program on a quiet topic. Its first poll had one record, so its portion was cut to one, and no second size ever came: the lag was 4,483. An answer that the portion did not bind now cuts it no lower than its first size, and a portion of one tries two if that would be in time.
+**The fix.** The portion now grows for as long as a poll would end within four fifths of the group's patience, whatever the time is spent on. Two sizes still give the fixed cost, which speeds that up and covers a fixed cost above the aim. An answer that the portion did not bind cuts it no lower than its first size, and all topics share it. The rule for dealing several records to a lane is gone.
 
-**The option that lost,** on paper, was to aim at a longer poll. Any aim leaves a fixed cost just above it that shrinks the portion to one record.
+| A poll takes | Lag after 45 s | Records in the last poll |
+|---|---|---|
+| 100 ms for each of 32 lanes | 519, and 734 at the last release | 250 |
+| 200 ms for each of 16 lanes | 3,436 | 336, and still doubling |
+| 2.5 s, from a first poll of one record | 1,006, and 582 at the last release | 500 |
 
-**Test.** Seven of the eight cases of `TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord` failed before.
+**Test.** `TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord` has these cases. The portion that it replaces failed six of its first seven.
 
-**Cost.** A listener that pays for each record has polls of up to two turns, where it had one. One with a fixed cost takes 10 to 50 s to reach large answers after it joins.
+**Cost.** A listener that pays for each record has polls of 4 s, where it had 1 s, so its handoffs take longer. A program with slow polls takes up to a minute to reach large answers after it joins. One that pays for each lane, and needs 4 to 5 s for them all, is still held to fewer lanes with one record each.
 
 ## Waiting for bytes
 
