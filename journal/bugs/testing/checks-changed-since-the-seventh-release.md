@@ -6,7 +6,7 @@ A model that wrote none of them read every hunk of a test, script, scenario or c
 
 It also read each change to `internal/core` and `internal/format`, and found none that reaches the first seven rules. No request has gained a field. A dated batch is malformed under those rules, as it is to the release, and only a recovery under the eighth sets the opening's new flag.
 
-Both builds then executed chains that `0b27131f` had made, and gave the same roots, snapshots, assignments and records. Those were 96 new seeds of the recorded script, and 275 chains with 45,897 blocks from the simulator and the state's tests. In 32 of the 275, both replays stopped early at the same block. The release's short tests of the group's model also gave the same records and snapshots in both builds, and its tests of agreement, control, state and formats pass on the new code under the seventh rules.
+Both builds then executed chains that `0b27131f` had made, and gave the same roots, snapshots, assignments and records. Those were 96 new seeds of the recorded script, and 275 chains with 45,897 blocks from the simulator and the state's tests. In 32 of the 275, both replays stopped early at the same block. The release's tests of the group's model also gave the same records and snapshots in both builds, and its tests of agreement, control, state and formats pass on the new code under the seventh rules.
 
 ## Restored
 
