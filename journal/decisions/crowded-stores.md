@@ -15,7 +15,7 @@ Those members' other stores did not have much room either. Two more of the secon
 
 The voter has one judgement (`voter/capacity`), which it makes every 300 ms. A store's **strain** is the worst of its timers' mean lateness over 3 ms, its writes' time over 30 ms, and an overdue write.
 
-- A store's **share** is cut by 15 to 50% while its strain is over 1 and 2.5 times the middle store's, unless the strain is already falling.
+- A store's **share** is cut by [up to half](../bugs/brokers/small-cuts-add-up.md) while its strain is over 1 and 2.5 times the middle store's, unless the strain is already falling.
 - The share grows while the strain is under 0.4, or 1.5 times the middle store's. In between, it stays.
 - It grows only after a rest of 2 s, and takes twice the rest to grow by a whole share. The rest doubles with each relapse, up to 32 s.
 - At most a third of all shares are cut, or one store's, so work cannot herd.

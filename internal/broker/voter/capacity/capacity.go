@@ -22,8 +22,8 @@ const (
 	worse, alike, ease Strain = 2.5, 1.5, 0.7
 	// A strain that has fallen to this part of itself in each step, on average since its peak, needs no further cut.
 	falling = 0.9
-	// One cut leaves between these parts of a share, and a share under leastShare is none.
-	deepestCut, lightestCut, leastShare = 0.5, 0.85, 1.0 / 16
+	// One cut leaves at least this part of a share, and a share under leastShare is none.
+	deepestCut, leastShare = 0.5, 1.0 / 16
 	// A slow store looks as good as any while it has no work. So its wait before it grows, and the
 	// time that growing takes, double with each relapse.
 	minRest, maxRest = 2 * time.Second, 32 * time.Second
@@ -91,6 +91,7 @@ func Judge(stores []*Store) {
 }
 
 // shrink cuts deeper the further the strain is over its limit, and returns by how much.
+// A strain is a mean, and stays up for several steps after its cause. So any least cut would be made several times over.
 func (s *Store) shrink(over, spare float64) float64 {
 	if s.calm = 0; s.Strain < falling*s.before {
 		return 0
@@ -98,7 +99,7 @@ func (s *Store) shrink(over, spare float64) float64 {
 	if s.steps++; s.steps == 1 {
 		s.rest = loop.Backoff(s.rest, minRest, maxRest)
 	}
-	left := s.Share() * max(lightestCut/math.Sqrt(over), deepestCut)
+	left := s.Share() * max(1/math.Sqrt(over), deepestCut)
 	if left < leastShare {
 		left = 0
 	}

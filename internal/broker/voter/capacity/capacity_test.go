@@ -116,3 +116,13 @@ func TestAStrainThatFallsUnevenlyBringsNoFurtherCut(t *testing.T) {
 		t.Errorf("its share is still %.2f, though its strain has stopped falling", share)
 	}
 }
+
+func TestAStrainJustOverItsLimitCostsLittleOfAShare(t *testing.T) {
+	slow := &capacity.Store{Strain: 1.1}
+	for range 5 {
+		capacity.Judge([]*capacity.Store{slow, {}, {}})
+	}
+	if share := slow.Share(); share < 0.75 || share >= 1 {
+		t.Errorf("it is left with a share of %.2f", share)
+	}
+}
