@@ -119,7 +119,7 @@ A spool is only a cache of events that were checked against the voter's running 
 | Danger | Answer |
 |---|---|
 | A false running hash would convict an honest member | Every survey, step and ask names the era and the last recovery, and counts only under those. A change of either empties the spool, and ends reads that are under way |
-| Damage on disk | A chunk's lane, range, first hash and CRC-32C stay in memory. If one fails, all files are given up |
+| Damage on disk | A chunk's lane, range, first hash and CRC-32C stay in memory. If one fails, all files are given up, and [the sweep is told](../bugs/groups/sweep-hears-of-damage-late.md) |
 | Files from before a restart or a recovery, in a backup, or under an earlier release | A file loses its name as it is made. The alternative, headers and a check at each start, would save one sweep after a crash |
 | A deleted topic | Each topic has its own files, which go when no group reads it |
 | Events that are trimmed or voted lost | The feed checks for those before it looks anywhere |

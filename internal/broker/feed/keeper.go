@@ -119,6 +119,15 @@ func (k Keeper) Refill(s *spoollink.Step, done func(kept bool)) {
 	})
 }
 
+// OnLoss implements spoollink.Keeper.
+func (k Keeper) OnLoss(lost func()) { k.f.onLoss.Store(&lost) }
+
+func (f *Feed) tellLoss() {
+	if lost := f.onLoss.Load(); lost != nil {
+		(*lost)()
+	}
+}
+
 // Sweeping reports whether the sweep has lately had the disks read for it.
 func (k Keeper) Sweeping() bool {
 	return k.f.cfg.Loop.Now().Sub(time.Unix(0, k.f.sweptAt.Load())) < sweepPatience

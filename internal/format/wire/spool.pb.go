@@ -410,12 +410,13 @@ func (x *SweptRun) GetAfter() []byte {
 	return nil
 }
 
-// SweepAnswer has holdings if it answers the oldest unanswered survey, and otherwise ends a step.
+// SweepAnswer has holdings if it answers the oldest unanswered survey. Otherwise it ends a step, or tells of a loss.
 type SweepAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holdings      *SpoolHoldings         `protobuf:"bytes,1,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	Step          uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`     // counted from 1 on each connection
 	Failed        bool                   `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"` // most of its events could not be read
+	Lost          bool                   `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`     // the spool has dropped its files, so earlier holdings are no longer true
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +468,13 @@ func (x *SweepAnswer) GetStep() uint64 {
 func (x *SweepAnswer) GetFailed() bool {
 	if x != nil {
 		return x.Failed
+	}
+	return false
+}
+
+func (x *SweepAnswer) GetLost() bool {
+	if x != nil {
+		return x.Lost
 	}
 	return false
 }
@@ -995,11 +1003,12 @@ const file_spool_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\rR\x04rows\x12\x16\n" +
 	"\x06before\x18\x05 \x01(\fR\x06before\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\fR\x05after\"n\n" +
+	"\x05after\x18\x06 \x01(\fR\x05after\"\x82\x01\n" +
 	"\vSweepAnswer\x123\n" +
 	"\bholdings\x18\x01 \x01(\v2\x17.tallylog.SpoolHoldingsR\bholdings\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
-	"\x06failed\x18\x03 \x01(\bR\x06failed\"\x84\x01\n" +
+	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x12\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\"\x84\x01\n" +
 	"\rSpoolHoldings\x12+\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x15.tallylog.LaneHoldingR\x05lanes\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x03R\bcapacity\x12\x12\n" +

@@ -135,6 +135,9 @@ func (s *Spool) loseFiles() {
 		}
 		s.closeEmpty(t)
 	}
+	if s.cfg.Lost != nil {
+		s.cfg.Lost()
+	}
 }
 
 func (s *Spool) closeEmpty(t *topic) {

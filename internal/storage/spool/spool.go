@@ -47,7 +47,9 @@ type Config struct {
 	Room func() int64
 	// SentBelow, if set, returns the offset below which a lane's late owners have been sent all, or 0 if it has none here.
 	SentBelow func(lane.ID) uint64
-	Log       *slog.Logger
+	// Lost, if set, is called when damage has made it drop its files.
+	Lost func()
+	Log  *slog.Logger
 }
 
 // Spool belongs to its loop.

@@ -12,12 +12,14 @@ import (
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
-// Keeper is a feed with a spool. Its methods do not block, and each calls done once, on any loop.
+// Keeper is a feed with a spool. Its methods do not block, and call back on any loop. Each done is called once.
 type Keeper interface {
 	// Survey has it drop what no group needs.
 	Survey(s *Survey, done func(Holdings))
 	// Refill has it fetch some events, check them and spool them. It fails if it could not keep most of them.
 	Refill(s *Step, done func(kept bool))
+	// OnLoss has it call lost, in place of any earlier function, whenever damage has emptied its spool's files.
+	OnLoss(lost func())
 }
 
 // Survey is immutable.

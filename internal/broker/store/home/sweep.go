@@ -9,6 +9,7 @@ import (
 // openSweep lets the voter survey this home's spool, and refill it.
 func (h *Home) openSweep(conn transport.Conn) transport.Handler {
 	var steps uint64
+	h.feed.Keeper().OnLoss(func() { transport.Send(conn, &wire.SweepAnswer{Lost: true}) })
 	return transport.Handler{Receive: func(f transport.Frame) (func(), error) {
 		order := &wire.SweepOrder{}
 		if err := wire.Decode(f.Head, order); err != nil {

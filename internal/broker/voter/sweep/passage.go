@@ -17,6 +17,7 @@ const joinWithin = time.Minute
 type passage struct {
 	*datadir.Passage
 	ranges []hole
+	survey uint64 // the number of the one that showed them
 	rank   rank
 	budget int64 // the bytes that it may still bring
 }

@@ -21,6 +21,7 @@ type remote struct {
 	surveys []asked        // oldest first
 	steps   map[uint64]func(kept bool)
 	sent    uint64
+	lost    func()
 }
 
 type asked struct {
@@ -30,8 +31,7 @@ type asked struct {
 
 func (s *Sweep) accept(conn transport.Conn) transport.Handler {
 	r := &remote{loop: s.cfg.Loop, conn: conn, steps: map[uint64]func(bool){}}
-	k := &keeper{Keeper: r}
-	s.keepers = append(s.keepers, k)
+	k := s.add(r)
 	s.again.Within(settleFor)
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
@@ -67,8 +67,12 @@ func (r *remote) Refill(s *spoollink.Step, done func(kept bool)) {
 	transport.Send(r.conn, s.Order())
 }
 
+func (r *remote) OnLoss(lost func()) { r.lost = lost }
+
 func (r *remote) answered(m *wire.SweepAnswer, held spoollink.Holdings) {
-	if m.Holdings != nil && len(r.surveys) > 0 {
+	if m.Lost {
+		r.lost()
+	} else if m.Holdings != nil && len(r.surveys) > 0 {
 		r.surveys[0].done(held)
 		r.surveys = slices.Delete(r.surveys, 0, 1)
 	} else if done := r.steps[m.Step]; done != nil {

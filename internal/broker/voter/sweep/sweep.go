@@ -67,6 +67,8 @@ type Sweep struct {
 	again   *loop.Alarm       // for a survey that does not wait for the next
 	surveys uint64
 	known   *survey // the latest that all have answered
+	// outdated is the number of the last survey that may have been answered before a spool's loss.
+	outdated uint64
 
 	sent, sentBefore lane.Table[lane.Ranges]
 	sentSince        time.Time
@@ -88,12 +90,27 @@ type keeper struct {
 
 // New answers homes. It does nothing until StartServing.
 func New(cfg Config) *Sweep {
-	s := &Sweep{cfg: cfg, keepers: []*keeper{{Keeper: cfg.Own}}, eventBytes: map[wire.TopicID]float64{}}
+	s := &Sweep{cfg: cfg, eventBytes: map[wire.TopicID]float64{}}
 	s.rate, s.rest, s.paced = leastRate, longestRest, loop.NewAlarm(cfg.Loop, s.advance)
 	s.again = loop.NewAlarm(cfg.Loop, s.survey)
 	s.forgetSent()
+	s.add(cfg.Own)
 	cfg.Network.Serve(cfg.Loop, spoollink.Channel, pass.Siblings(cfg.Trust, cfg.Self, s.accept))
 	return s
+}
+
+func (s *Sweep) add(one spoollink.Keeper) *keeper {
+	k := &keeper{Keeper: one}
+	s.keepers = append(s.keepers, k)
+	k.OnLoss(func() { s.cfg.Loop.Post(s.startOver) })
+	return k
+}
+
+// startOver follows a spool's loss. A passage that went on without the lost lanes would leave its bundles to be read again for them.
+func (s *Sweep) startOver() {
+	s.outdated = s.surveys
+	s.forgetSent()
+	s.again.Within(settleFor)
 }
 
 // StartServing says that the voter has recovered.
@@ -189,8 +206,11 @@ func (s *Sweep) noteSent(id lane.ID, r lane.Range) {
 // advance has the disk find the next passage, or the next step of this one.
 func (s *Sweep) advance() {
 	v := s.known
+	if s.passage != nil && s.passage.survey <= s.outdated {
+		s.passage = nil
+	}
 	switch {
-	case v == nil || len(v.keepers) == 0 || s.busy || s.resting:
+	case v == nil || v.number <= s.outdated || len(v.keepers) == 0 || s.busy || s.resting:
 	case slices.ContainsFunc(v.keepers, func(k *keeper) bool { return k.flying > k.window }):
 	case s.passage == nil:
 		s.plan(urgent)
@@ -221,7 +241,7 @@ func (s *Sweep) plan(r rank) {
 	}
 	s.onDisk(func() { p, unreadable = open(s.cfg.History, holes, lead, turn) }, func() {
 		if s.pass(unreadable); p != nil {
-			p.rank, p.budget, s.passage = r, v.capacity/leadParts, p
+			p.survey, p.rank, p.budget, s.passage = v.number, r, v.capacity/leadParts, p
 		} else {
 			s.plan(r + 1)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
 	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -33,21 +34,36 @@ func (k emptyKeeper) Refill(s *spoollink.Step, done func(bool)) {
 	done(true)
 }
 
-func TestOneLanesStepsFitAFrameBesideTheMostStores(t *testing.T) {
-	const blocks = 70 // each with nearly 1 MB of the late lane, whose bytes are in the voter's own folder
+func (emptyKeeper) OnLoss(func()) {}
+
+// lateSweep has surveyed a group that has committed nothing of a lane, whose events are in the voter's own folder. It returns their number.
+func lateSweep(t *testing.T, blocks, eventBytes int, own spoollink.Keeper, homes int) (*simhost.World, int) {
 	keys, folder := identitytest.New(4, 1).Cheap(), simhost.NewDisk(1).Mount()
-	script := datadirtest.NewScript(keys, blocks, 2*blocks, 500_000)
+	script := datadirtest.NewScript(keys, blocks, 2*blocks, eventBytes)
 	err := datadir.Create(folder, keys.Cluster.ID, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	dir, err := datadir.Open(folder, keys.Cluster.ID, 0)
 	if err == nil {
-		err = script.Play(dir, 0, blocks)
+		err = script.Play(dir, 0, uint64(blocks))
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
+	world, trust := simhost.New(1), identity.NewTrust(keys.Cluster)
+	p := world.Machine("voter").Start(trust, keys.Credential(0, identity.Broker))
+	s := New(Config{Loop: p.Loop, Network: p.Network, Trust: trust, History: dir.History, Own: own, Keep: func([]lane.ID) {}})
+	for range homes {
+		s.add(own)
+	}
+	s.serving, s.views, s.commits = true, []*state.LaneView{script.Blocks[blocks-1].Lanes}, []group.Commits{{Topic: 1, From: []uint64{0}}}
+	s.survey()
+	return world, len(script.Events[0])
+}
+
+func TestOneLanesStepsFitAFrameBesideTheMostStores(t *testing.T) {
+	const blocks = 70 // each with nearly 1 MB of the late lane
 	events := 0
 	measuring := emptyKeeper{func(s *spoollink.Step) {
 		if size, most := proto.Size(s.Order()), spoollink.Channel.Down.Head; size > most {
@@ -55,15 +71,29 @@ func TestOneLanesStepsFitAFrameBesideTheMostStores(t *testing.T) {
 		}
 		events += len(s.Stretches[0].Rows)
 	}}
-	world, trust := simhost.New(1), identity.NewTrust(keys.Cluster)
-	p := world.Machine("voter").Start(trust, keys.Credential(0, identity.Broker))
-	s := New(Config{Loop: p.Loop, Network: p.Network, Trust: trust, History: dir.History, Own: measuring, Keep: func([]lane.ID) {}})
-	for range identity.MaxStores {
-		s.keepers = append(s.keepers, &keeper{Keeper: measuring})
+	world, late := lateSweep(t, blocks, 500_000, measuring, identity.MaxStores)
+	if world.RunFor(time.Second); events != late {
+		t.Errorf("%d of %d events were swept", events, late)
 	}
-	lanes := script.Blocks[blocks-1].Lanes
-	s.ask(newSurvey(s.stamp, []group.Commits{{Topic: 1, From: []uint64{0}}}, lanes, lanes))
-	if world.RunFor(time.Second); events != len(script.Events[0]) {
-		t.Errorf("%d of %d events were swept", events, len(script.Events[0]))
+}
+
+// losingKeeper is as empty after a loss as it was at first.
+type losingKeeper struct {
+	emptyKeeper
+	lost func()
+}
+
+func (k *losingKeeper) OnLoss(lost func()) { k.lost = lost }
+
+func TestWhatASpoolLosesIsSweptAgainAtOnce(t *testing.T) {
+	events, k := 0, &losingKeeper{}
+	k.refilled = func(s *spoollink.Step) { events += len(s.Stretches[0].Rows) }
+	world, late := lateSweep(t, 4, 1000, k, 0)
+	for range 2 {
+		if world.RunFor(100 * time.Millisecond); events != late {
+			t.Fatalf("%d of %d events were swept", events, late)
+		}
+		events = 0
+		k.lost()
 	}
 }
