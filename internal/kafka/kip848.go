@@ -77,7 +77,7 @@ func (c call) heartbeater(ctx context.Context, q *kmsg.ConsumerGroupHeartbeatReq
 	} else if q.MemberEpoch != 0 {
 		return c.resubscribe(q.Group, q.MemberID, q.SubscribedTopicNames, q.SubscribedTopicRegex)
 	}
-	c.refused.note(c.key(q.Group, ""), nil) // it has let go of all
+	c.refused.note(c.key(q.Group, ""), c.number, nil, false) // it has let go of all
 	subscription, err := subscribing(consumer.Subscription{}, q.SubscribedTopicNames, q.SubscribedTopicRegex)
 	if err != nil {
 		return nil, err

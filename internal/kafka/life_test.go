@@ -23,6 +23,8 @@ func TestARefusedConsumerThatKeepsItsPartitionsGetsNothingForAsLongAsItFetches(t
 			wantCode(t, ask[*kmsg.JoinGroupResponse](r.dial("c"), joinRequest(group, c.id, topic, []int32{0})).ErrorCode, kerr.InconsistentGroupProtocol)
 		}
 		refuse()
+		replica := joinRequest(group, "", topic, nil)
+		wantCode(t, ask[*kmsg.JoinGroupResponse](r.dial("c"), replica).ErrorCode, kerr.InconsistentGroupProtocol)
 		r.fill(0, tallylog.Event{})
 		for range 3 {
 			r.dial("c").wantFetched(topic, 0, 0, 0)
@@ -91,28 +93,24 @@ func TestAJoinThatItsClientHasDroppedLeavesNoWorker(t *testing.T) {
 	})
 }
 
-func TestAConsumerThatMayHaveGoneWithoutAWordEndsLongBeforeItsSession(t *testing.T) {
-	for name, static := range map[string]bool{"it never asks for its lanes": false, "it is static, and stops its heartbeats": true} {
-		madeup.Run(t, name, func(t *testing.T) {
-			r := newRig(t, tallytest.Config{Lanes: 1})
-			w, request := r.dial("c"), joinRequest(group, "", topic, nil)
-			if static {
-				request.InstanceID = new("one")
-			}
-			joined := ask[*kmsg.JoinGroupResponse](w, request)
-			wantCode(t, joined.ErrorCode, nil)
-			if c := (&classic{wire: w, group: group, id: joined.MemberID}); static {
-				c.awaitLanes()
-				for range 4 {
-					time.Sleep(4 * time.Second)
-					wantCode(t, c.heartbeat(), nil)
-				}
-			}
-			if time.Sleep(10 * time.Second); len(r.group().Workers) > 0 {
-				t.Error("its worker is still in the group")
-			}
-		})
-	}
+func TestAStaticMemberMayTakeLongOverItsJoinButEndsSoonAfterItsHeartbeats(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		w, request := r.dial("c"), joinRequest(group, "", topic, nil)
+		request.InstanceID = new("one")
+		joined := ask[*kmsg.JoinGroupResponse](w, request)
+		c := &classic{wire: w, group: group, id: joined.MemberID}
+		time.Sleep(12 * time.Second) // as a program does that polls seldom
+		c.awaitLanes()
+		time.Sleep(12 * time.Second)
+		for range 4 {
+			wantCode(t, c.heartbeat(), nil)
+			time.Sleep(4 * time.Second)
+		}
+		if time.Sleep(6 * time.Second); len(r.group().Workers) > 0 {
+			t.Error("its worker is still in the group")
+		}
+	})
 }
 
 func TestAConsumerThatMustJoinAgainIsKeptWaitingByNoFetch(t *testing.T) {

@@ -69,7 +69,7 @@ func (c call) resubscribe(group, id string, names []string, pattern *string) (*c
 		v, _ = c.catalog.info.latest(time.Now().Add(-configMaxAge))
 	}
 	if err = cmp.Or(err, checkSubscription(group, member.Topics, v.topicsOf(subscription))); err != nil {
-		c.refused.note(c.key(group, ""), member.Topics)
+		c.refused.note(c.key(group, ""), c.number, member.Topics, false)
 		member.Leave()
 		return nil, err
 	}

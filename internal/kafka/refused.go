@@ -27,18 +27,22 @@ type refusedConsumers struct {
 }
 
 type refusedConsumer struct {
-	key    consumer.Key // with no id, since it joins under new ones
-	topics []string
-	seen   time.Time
+	key        consumer.Key // with no id, since it joins under new ones
+	connection uint64       // on which it was last refused
+	topics     []string
+	seen       time.Time
 }
 
-// note takes the topics in which a join has left a client with partitions and no worker. They are none if it was let in.
-func (r *refusedConsumers) note(key consumer.Key, topics []string) {
+// note takes the topics in which a join has left a client with partitions and no worker. If they are none and it
+// was not let in, that says nothing of another connection's, which may be a replica with the same client id.
+func (r *refusedConsumers) note(key consumer.Key, connection uint64, topics []string, letIn bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.all = slices.DeleteFunc(r.all, func(one refusedConsumer) bool { return one.key == key || time.Since(one.seen) >= refusalLasts })
+	r.all = slices.DeleteFunc(r.all, func(one refusedConsumer) bool {
+		return one.key == key && (letIn || len(topics) > 0 || one.connection == connection) || time.Since(one.seen) >= refusalLasts
+	})
 	if len(topics) > 0 {
-		r.all = append(slices.Delete(r.all, 0, max(len(r.all)+1-maxRefused, 0)), refusedConsumer{key, topics, time.Now()})
+		r.all = append(slices.Delete(r.all, 0, max(len(r.all)+1-maxRefused, 0)), refusedConsumer{key, connection, topics, time.Now()})
 	}
 	r.any.Store(len(r.all) > 0)
 }

@@ -165,7 +165,7 @@ func (c *Consumer) settled() bool {
 // owned lanes. It returns the new generation.
 func (c *Consumer) Rejoin(owned []int32) (generation int32) {
 	c.claim(owned)
-	c.unsynced = c.unsynced || c.generation == 1
+	c.unsynced, c.beating = c.unsynced || c.generation == 1, false
 	c.generation, c.assigned = c.generation+1, nil
 	c.behindSince = time.Time{}
 	return c.generation

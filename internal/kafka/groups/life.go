@@ -18,8 +18,8 @@ type Timeouts struct {
 	Session time.Duration
 	// Rebalance is how long it may take to follow a change of its lanes, if that is longer.
 	Rebalance time.Duration
-	// Patience is how long the group waits for a commit before it takes a lane. If it is set, a client that may have
-	// gone without a word ends that soon: one that has yet to ask for its first assignment, or one that is Static.
+	// Patience is how long the group waits for a commit before it takes a lane. If it is set, a Static client
+	// ends that soon after its heartbeats stop.
 	Patience time.Duration
 	// Static says that it never leaves, even when its program has unsubscribed or stopped polling.
 	Static bool
@@ -34,6 +34,7 @@ type life struct {
 	hungUp          time.Time // when that closed, if it has
 	behindSince     time.Time // since when it has been told to change its lanes, if it has
 	unsynced        bool      // its first join has been answered, and it has yet to ask for lanes
+	beating         bool      // it has sent a heartbeat since it last joined. Java sends none until a poll has read the answers
 }
 
 // Heard takes a sign of life.
@@ -63,7 +64,7 @@ func (l *life) beatAt(now time.Time, behind bool) {
 		// One early beat must not make the client look quicker than it is.
 		l.beat = max(now.Sub(l.lastBeat), l.beat/2)
 	}
-	if l.lastBeat = now; !behind {
+	if l.lastBeat, l.beating = now, true; !behind {
 		l.behindSince = time.Time{}
 	} else if l.behindSince.IsZero() {
 		l.behindSince = now
@@ -84,7 +85,7 @@ func (l *life) Deadline() time.Time {
 	}
 	limit(l.hungUp, l.beat+grace)
 	limit(l.behindSince, max(l.Session, l.Rebalance))
-	if l.Patience > 0 && (l.unsynced || l.Static) {
+	if l.Patience > 0 && l.Static && l.beating {
 		limit(l.heard, l.beat+l.Patience)
 	}
 	return deadline

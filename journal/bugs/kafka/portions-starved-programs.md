@@ -26,7 +26,7 @@ An independent tester (a model) found both, in [fixes](../../decisions/kafka-ord
 
 **Test.** `TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord` has these cases. The portion that it replaces failed six of its first seven.
 
-**Cost.** A listener that pays for each record has polls of 4 s, where it had 1 s, so its handoffs take longer. A program with slow polls takes up to a minute to reach large answers after it joins. One that pays for each lane, and needs 4 to 5 s for them all, is still held to fewer lanes with one record each.
+**Cost.** A listener that pays for each record has polls of 4 s, where it had 1 s, so its handoffs take longer. A program with slow polls takes up to a minute to reach large answers after it joins. One that pays for each lane, and needs 4 to 5 s for them all, is still held to fewer lanes with one record each. One that naps for 10 s between polls is cut to one record, and its answers then double at every second poll.
 
 ## Waiting for bytes
 
