@@ -17,7 +17,7 @@ Times are for the default settings.
 3. **Two turns in a row last 13.5 s at most,** where two members may be hostile. The clock remembers what the last member used. The next is asked 3 s before its end, but at 3 s at the earliest. After an orderly handover that leaves it 5.5 to 8 s, and it is forgotten once lateness is shared or the lane is withheld. With f = 1, or in a lane that is too hard for anyone, every owner has the whole notice.
 4. **A worker that has yet to commit in a lane keeps it until the end, unasked,** and without blame until then. Java's consumer hears of a lane up to 3 s late, and commits 5 s after that. So does one whose last commit was 3 to 5.5 s ago, since a rebalance can have Java commit a part and then wait its 5 s again. If another member has let the lane slip, neither holds, and a new worker is asked at 5.5 s at the latest.
 5. In a group of one member, a lane that stands goes to any colleague that has not halted.
-6. A member shows nothing by having no late lane until it has had a worker for two stall ages.
+6. A member shows nothing by having no late lane until it has had a worker for two stall ages, or since before the oldest late event came.
 7. **No excuse outlasts 16 stall ages of lateness that is not shared.** A second count runs as the clock would with no other excuse, and passes with the lane. Past 80 s, or half the lane's age if that is more, debts and backlogs count for nothing until the lane has gained.
 
 A lane that is asked back counts toward the limit of a member that is held back, since it now stays for longer.
@@ -42,7 +42,7 @@ Each topic's lane keeps its last eight calls, and starts from that topic's lates
 - A limit grows at most eightfold, and beyond proportion only by the ratio of the sizes that were compared. If events that were cut off come again, it starts from one and only doubles.
 - If the limit binds and all recent calls were alike, the next is a quarter of the size.
 - A call that is not full leaves room for twice the largest recent one, and a lane's first four such lower nothing.
-- A failure halves the limit, and its length bounds later calls. That bound rises by a 64th at each success.
+- A timeout, or [a third failure in a row](../bugs/groups/chance-errors-shrink-calls.md), halves the limit, and its length bounds later calls. That bound rises by a 64th at each success.
 
 Before the vote the budget is the seventh release's: events add about an eighth of the stall age, or up to half beside a fixed time.
 

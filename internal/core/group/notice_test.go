@@ -135,6 +135,54 @@ func TestJavasConsumerKeepsTheLateLanesThatItInherits(t *testing.T) {
 }
 
 // It poses as being in one long call, and an honest one of those is no longer cut off so soon.
+func TestOneMembersLatenessIsNotSharedWithWorkersThatWereThereBeforeIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 16)
+	c := &crowd{fixture: f, rates: make([]uint64, len(f.ends))}
+	for member := range wire.MemberID(4) {
+		c.add(member, honest)
+	}
+	c.run(time.Second)
+	owner := c.of(3)[0]
+	number := c.grants(owner.client)[0].Lane
+	owner.habit = stuck(number)
+	c.ends[number]++
+	if c.run(10 * time.Second); c.lanes()[number].Committed == 0 {
+		t.Error("its one event still waits")
+	}
+}
+
+// Each lane that it finishes is no longer late, so none of its late ones has advanced.
+func TestAWorkerThatGoesThroughABurstLaneByLaneHasNoCallCut(t *testing.T) {
+	known.Bug(t)
+	for takes := 1200 * time.Millisecond; takes < 2*time.Second; takes += 100 * time.Millisecond {
+		c := newFleet(t, 64, 1, 1, 1, 1)
+		clear(c.rates)
+		c.run(20 * time.Second)
+		var inHand uint32
+		var until int64
+		c.of(3)[0].habit = func(lane uint32, committed, end uint64) (uint64, bool) {
+			if until == 0 && committed < end && c.lanes()[lane].Moving == wire.Cause_CAUSE_NONE {
+				inHand, until = lane, c.env.Elapsed+int64(takes)
+			}
+			if lane != inHand || until == 0 {
+				return committed, true
+			} else if c.env.Elapsed < until {
+				return committed, false
+			} else if committed == end {
+				until = 0
+			}
+			return end, true
+		}
+		for number := range c.ends {
+			c.ends[number]++
+		}
+		if c.run(20 * time.Second); c.moves(wire.Cause_CAUSE_DEADLINE) > 0 {
+			t.Errorf("a call of %v was cut off", takes)
+		}
+	}
+}
+
 func TestOneHostileMemberDelaysAnEventByAtMostSevenSeconds(t *testing.T) {
 	known.Bug(t)
 	c := newFleet(t, 64, 1, 1, 1, 1, 1, 1, 1)

@@ -21,6 +21,8 @@ const (
 	mostGrowth = 8
 	// keptCalls is how many of a lane's latest calls count.
 	keptCalls = 8
+	// chanceErrors is how many in a row may say nothing of their batch's size.
+	chanceErrors = 2
 )
 
 // Budget is how long calls may be, so that one ends in the time that its owner has to hand a lane over.
@@ -58,6 +60,9 @@ type size struct {
 	deadline time.Duration
 	// cutEnd is that of a call that was cut off, or 0. Quick events then say little of the next ones, so the limit only doubles.
 	cutEnd uint64
+	// erred counts the calls from one offset that failed with no sign of a deadline.
+	erred   int
+	erredAt uint64
 }
 
 type timedCall struct {
@@ -104,6 +109,21 @@ func (s *Limits) Failed(id lane.ID, events int, took time.Duration) {
 		z.most, z.deadline, z.cutEnd = max(events/2, 1), took, 0
 		clear(z.recent[:])
 	})
+}
+
+// Erred is Failed for an error that shows no deadline. A few may be chance, and to shrink at each would leave no batch at all.
+func (s *Limits) Erred(id lane.ID, offset uint64, events int, took time.Duration) {
+	var times int
+	s.with(id, func(z *size) {
+		if z.erredAt != offset {
+			z.erredAt, z.erred = offset, 0
+		}
+		z.erred++
+		times = z.erred
+	})
+	if times > chanceErrors {
+		s.Failed(id, events, took)
+	}
 }
 
 // CutOff has a lane start again from one event, unless its calls are known to be long whatever their size.

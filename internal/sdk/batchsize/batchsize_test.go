@@ -268,6 +268,22 @@ func TestBatchesSoonGrowAgainAfterFailuresThatTheirSizeDidNotCause(t *testing.T)
 	}
 }
 
+func TestOnlyAnErrorThatComesAgainShrinksBatches(t *testing.T) {
+	var s sizedCalls
+	s.calls(8, 300*time.Millisecond, time.Microsecond)
+	for offset := range uint64(20) {
+		for range chanceErrors {
+			s.Erred(lane.ID{}, offset, s.next(0), 300*time.Millisecond)
+		}
+	}
+	if s.next(0) != defaultMaxBatch {
+		t.Fatalf("after errors by chance, a call may have %d events", s.next(0))
+	}
+	if s.Erred(lane.ID{}, 19, defaultMaxBatch, 300*time.Millisecond); s.next(0) != defaultMaxBatch/2 {
+		t.Errorf("after three at one offset, a call may have %d events", s.next(0))
+	}
+}
+
 func BenchmarkCall(b *testing.B) {
 	var s sizedCalls
 	for b.Loop() {

@@ -128,6 +128,11 @@ func (s *survey) findShared() {
 	var ages []int64
 	var parts []int
 	keepingUp, spare := 0, 0
+	// A newcomer shows nothing by having no late lane, unless it was there before the late events came.
+	var oldest int64
+	for _, t := range s.members {
+		oldest = max(oldest, t.oldest)
+	}
 	for member, t := range s.members {
 		m := s.Members[member]
 		if m.Workers > 0 {
@@ -138,7 +143,7 @@ func (s *survey) findShared() {
 			ages, parts = append(ages, t.oldest), append(parts, t.partBehind())
 		case t.active > 0:
 			keepingUp++
-		case m.Workers > 0 && !m.HeldBack && (s.SeventhRules || s.Now-m.Since >= newAges*s.StallAge):
+		case m.Workers > 0 && !m.HeldBack && (s.SeventhRules || s.Now-m.Since >= min(oldest, newAges*s.StallAge)):
 			spare++
 		}
 	}
