@@ -241,7 +241,7 @@ func damageNewestFrame(t *testing.T, from int) {
 
 // The events' own bytes are sound at every broker.
 func TestEventsOutliveTheSameDamageInEveryCopyOfTheirChaptersIndex(t *testing.T) {
-	known.Limit(t)
+	known.Bug(t)
 	l, want := withOneChapter(t)
 	for _, n := range l.Nodes {
 		n.Kill()

@@ -2,7 +2,7 @@
 
 Many files here end with something that is left, and most of that was in no list. A model collected 21 such items, and another went through them, first those inside the fault model.
 
-Each part is **fixed**, **open** or **argued**. An open one has a marked test and a row in [the known issues](../../docs/known-issues.md), unless the table says otherwise. An argued one has the reason why no fix can exist. **No argument on this page has yet been attacked.** Eight tests were marked as limits, though no argument for them stands, and are marked as bugs again.
+Each part is **fixed**, **open** or **argued**. An open one has a marked test and a row in [the known issues](../../docs/known-issues.md), unless the table says otherwise. An argued one has the reason why no fix can exist. A third model attacked each on paper, and [six fell](#arguments-that-fell). Eight tests were marked as limits, though no argument for them stands, and are marked as bugs again.
 
 | # | Fault | State | Test, or argument |
 |---|---|---|---|
@@ -48,7 +48,7 @@ Each part is **fixed**, **open** or **argued**. An open one has a marked test an
 
 ## An expired reader opens later private events
 
-This is open, with `TestAnExpiredHoldersReadingKeyOpensNoLaterEvent`. No fix was built, and none can be while a certificate holds no secret. That argument has not been attacked either.
+This is open, with `TestAnExpiredHoldersReadingKeyOpensNoLaterEvent`. No fix was built, and none can be while a certificate holds no secret. That argument fell, as the last section says.
 
 Take two runs. In one, the member's offline CA renews the holder's certificate, and in the other it does not. Writers see the same configuration in both, so they make the same events. The holder has the same keys in both, and must open those events in the first. So with a broker's disk it opens them in the second. Writers could wait or refuse from the first expiry on, but they would do so in both runs, and each member's renewals would stop every private topic that it reads.
 
@@ -60,3 +60,18 @@ So a renewal must hand over a secret, and writers must change keys by the date. 
 - A member that lets its published keys run out either stops the topic or has this fault again.
 
 That changes certificates, publications, envelopes, archives and proofs together, and every reader's certificate would have to be issued again.
+
+## Arguments that fell
+
+These are open bugs, whatever the table says, and no fix has been tried. The model that attacked the other arguments could not break them.
+
+| # | Fault | What could be done |
+|---|---|---|
+| 1 | A pod that is rolled back forks the log | A counter in its orchestrator. To roll that back too is a wider fault |
+| 2 | Two bits are damaged alike in every copy | Parity mends any bounded damage |
+| 5 | `archive_age` misses a bucket's replicas | S3 tells of replication, so an archiver could refuse it. The argument stands for snapshots |
+| 7 | A Kafka consumer breaks the order across topics | The gateway could wait for a commit at each change of topic, since a consumer that never commits loses its lane anyway |
+| 13 | `recover export --given-up` may list kept events | A record of closed streams |
+| | An expired reader opens later events | Brokers could give shares of a key only to certificates that are still valid, so a renewal need not hand over a secret |
+
+The first two keep their tests, which are marked as bugs again. The next three have no test.

@@ -78,3 +78,5 @@ For the second, each feed takes the median of the time that it has let each memb
 - **With an eighth, the third seed misses the case's goals for the backlog and for producers,** which it met with a half. The second now meets all. The case is chaotic, and three seeds cannot tell a cost from chance.
 - A ration that has fallen further takes longer to grow back, at 15% a second. That was not measured on separate machines.
 - Nothing changes while there is no ration, so the healthy case was not timed again.
+
+The code of the deeper ration is `8f0ab6d7`, and that of the other trials is `26f4e2b6`. Both are in the history, and neither is in the tree.

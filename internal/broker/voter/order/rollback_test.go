@@ -71,7 +71,7 @@ func TestFewerLiarsAndOldDisksThanTwoQuorumsShareForkNothing(t *testing.T) {
 }
 
 func TestAnUnmarkedOldDiskBesideTwoLiarsForksNothing(t *testing.T) {
-	known.Limit(t)
+	known.Bug(t)
 	c := newCluster(t, 7, 1)
 	rollback{n: 7, liars: 2, old: 1, away: 2, cut: 2}.play(c)
 	c.RunFor(20 * time.Second) // which fails on a fork
