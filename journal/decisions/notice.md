@@ -64,7 +64,7 @@ Choosing a size and noting a call take 0.4 µs together, and allocate nothing.
 | Rogues that arrive in a storm are contained after | 7.5 s | | 9.5 s |
 | Those that arrive over 20 s | 10 to 10.6 s | | 11.9 to 12.9 s |
 | A worker that fakes debts keeps its lanes for | Ever | Ever | 88 s |
-| The simulated worst day: until rogues are contained, and lanes lost | 9.75 s, none | Not run | 12.25 s, none |
+| The simulated worst day: until rogues are contained, and lanes lost | 9.75 s, none | Not run | 10.5 s, none |
 
 [The bounds in a backlog](offered-stalls.md#all-the-bounds) stand, but for the longer notice. Hostile members can also shelter for 10 s beside a lone honest newcomer.
 
