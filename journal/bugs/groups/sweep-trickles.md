@@ -34,6 +34,8 @@ With the second row's changes, the real backlog of 207 MB was gone in 14 s, at 4
 
 **Cost.** A hostile owner can keep the rests at their least, which by the constants is about 11 surveys a second with 4,096 late lanes.
 
+The lasting overload's worst later span seemed to fall with this fix, but seeds 2 and 3 had 0.81 and 0.85 of the peak just before it, and 0.86 and 0.80 just after. Both had 0.97 at the earlier `62d17169`. Two seeds cannot tell that from chance.
+
 **Tests.** `TestABacklogDrainsThroughTinySpools` and `TestAnOwnerCatchesUpThoughTheSweepBringsLessThanArrives`.
 
 **Found by** the check of the promises, by a model that did not write the code.
