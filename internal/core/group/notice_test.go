@@ -165,11 +165,12 @@ func TestAWorkerThatGoesThroughABurstLaneByLaneHasNoCallCut(t *testing.T) {
 			if until == 0 && committed < end && c.lanes()[lane].Moving == wire.Cause_CAUSE_NONE {
 				inHand, until = lane, c.env.Elapsed+int64(takes)
 			}
-			if lane != inHand || until == 0 {
+			switch {
+			case lane != inHand || until == 0:
 				return committed, true
-			} else if c.env.Elapsed < until {
+			case c.env.Elapsed < until:
 				return committed, false
-			} else if committed == end {
+			case committed == end:
 				until = 0
 			}
 			return end, true
