@@ -13,3 +13,7 @@ The other records had 4, 4, 4, 4 and 0, where the late lanes were those of a dea
 **Cost.** This eases the check, by exactly the manual's rule. It goes by a lane's lag, while the product also discounts time that was nobody's fault, so it can excuse a member that the product would still serve.
 
 **Found by** the check of the promises. The same model changed the check.
+
+## Seen again
+
+At e1665353, on very crowded cores, `tallylab audit --with results,recovery --duration 6s --rate 1000 --from 88202` broke `fewest-moves` once: five lanes moved where four had to. A worker died while another's lanes were all late, so one of its lanes moved twice. The check allows for that only if two descriptions in a row show the uneven counts, and here one did. That was read from the record, by a model that checked the promises, and is not mended.
