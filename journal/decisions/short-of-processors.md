@@ -56,7 +56,7 @@ Four brokers on two cores carry 33,000 events/s over 4,096 lanes, which takes 1.
 | Debts feed the trailing rule, with no ration | 30, not in 60, 55, 50, 30, 40 | 2,000 to 4,000 |
 | The same, with a least grant of 8 KiB for 256 | 30, 35, 30 | 1,000 to 2,000 |
 
-**The ration is too gentle.** Under it, delivery and appends fell together, to about 12,000 and 6,000 a second, with both cores full. A backlog that lasts is read more and more from bundles, at up to 18 MB/s at one broker, and that costs far more than a spool. The harder brakes probably win by ending it sooner. At 42,000 events/s, the ration of a half was never level in three runs, and the debts' rule was in one.
+**The ration was too gentle.** Under it, delivery and appends fell together, to about 12,000 and 6,000 a second, with both cores full. A backlog that lasts is read more and more from bundles, at up to 18 MB/s at one broker, and that costs far more than a spool. The harder brakes probably win by ending it sooner. At 42,000 events/s, the ration of a half was never level in three runs, and the debts' rule was in one.
 
 ## The ration, or debts in the trailing rule?
 
@@ -74,7 +74,6 @@ For the second, each feed takes the median of the time that it has let each memb
 
 ## What is left
 
-- **The ration still stops at a half.** An eighth is the best that was tried, but it [has not been through all of the simulator's tests](../bugs/groups/ration-too-gentle.md).
 - **With an eighth, the third seed misses the case's goals for the backlog and for producers,** which it met with a half. The second now meets all. The case is chaotic, and three seeds cannot tell a cost from chance.
 - A ration that has fallen further takes longer to grow back, at 15% a second. That was not measured on separate machines.
 - Nothing changes while there is no ration, so the healthy case was not timed again.

@@ -20,7 +20,10 @@ const (
 	// Lanes that are on time may grow by so much. So late ones count once they have a ninth of the load.
 	headroom = 1.125
 	// A ration leaves room to work off a backlog in clearIn, but no group gets more than mostGain times what is appended for it.
-	clearIn, mostGain = 8 * time.Second, 2
+	// That must be high, since the longer a backlog lasts, the more of it leaves the spools and is dear to send.
+	clearIn, mostGain = 8 * time.Second, 8
+	// One review raises a ration to at most so many times what is appended.
+	steepestRise = 2
 	// While groups' backlog is of less than levelWithin, nothing cuts a ration, and it grows by so much. Their
 	// commits then vary only with what is appended, and a broker on a slow machine always has a queue.
 	levelWithin, levelGrowth = 500 * time.Millisecond, 1.15
@@ -113,7 +116,7 @@ func (r *Ration) Review(s *Supply, faulty int) {
 	}
 	r.events *= 1 + creep + easing*float64(r.calm*r.calm)
 	if s.All.appended > 0 { // what a backlog no longer needs goes back at once
-		r.events = max(r.events, regained*s.Appended*min(s.All.due()/s.All.appended, mostGain))
+		r.events = max(r.events, regained*s.Appended*min(s.All.due()/s.All.appended, steepestRise))
 	}
 	r.endIfUnused(s)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // evenlyLate has every lane of some members late, and all else on time.
@@ -80,7 +79,6 @@ func TestARationKeepsDeliveryNearItsCapacityAndEndsWithTheShortage(t *testing.T)
 }
 
 func TestADeepBacklogGetsNearlyAllOfTheServersUntilItIsGone(t *testing.T) {
-	known.Bug(t)
 	const offered, backlog = 1000, 60_000
 	s := &servers{capacity: 1000, backlog: backlog}
 	// With no appends at all, they would take 100 ln(1500/900) seconds, which is 51.
