@@ -5,8 +5,9 @@ def cpus(s):
     a,b=s.split('-'); return set(range(int(a),int(b)+1))
 def kids(p):
     out=[]
-    for f in glob.glob(f'/proc/{p}/task/*/children'):
-        try: out+=[int(x) for x in open(f).read().split()]
+    for f in glob.glob('/proc/[0-9]*/stat'):
+        try:
+            if int(open(f).read().rsplit(')',1)[1].split()[1])==p: out.append(int(f.split('/')[2]))
         except OSError: pass
     return out
 def play(spec,res,i):
