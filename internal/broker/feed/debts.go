@@ -6,7 +6,9 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/trial"
 )
 
 // A group blames an owner only for events that it was offered, so a feed says which owners it keeps waiting.
@@ -28,6 +30,7 @@ const (
 // wait is how far a source has let an owner's lane fall behind, whether it has stopped or only trickles.
 type wait struct {
 	lost     time.Duration // the time waited, less that over which the events that were sent had been appended
+	late     time.Duration // the same, whoever is to blame
 	reached  int64         // when the last of those was
 	hindered bool          // by the owner, since the last survey
 	surveys  int
@@ -39,6 +42,7 @@ func (w *wait) noteSent(entries []lane.Entry) {
 	if len(entries) > 0 {
 		last := entries[len(entries)-1].Origin.Time
 		w.lost -= min(w.lost, time.Duration(max(0, last-cmp.Or(w.reached, entries[0].Origin.Time))))
+		w.late -= min(w.late, time.Duration(max(0, last-cmp.Or(w.reached, entries[0].Origin.Time))))
 		w.reached = last
 	}
 }
@@ -85,6 +89,7 @@ func (f *Feed) surveyDebts() {
 	for _, a := range f.accounts.Values() {
 		a.surveyDiversion()
 	}
+	defer f.surveyOwing()
 	debts, lanes := &wire.Debts{}, 0
 	for _, c := range f.consumers {
 		debt := c.surveyWaits(passed)
@@ -115,6 +120,11 @@ func (c *consumer) surveyWaits(passed time.Duration) (debt *wire.Debt) {
 		if s == nil {
 			continue
 		}
+		if s.next < c.feed.block.Lanes.End(s.lane) {
+			s.wait.late = min(s.wait.late+passed, 2*owedAfter)
+		} else {
+			s.wait.late = 0
+		}
 		s.wait.hindered = s.wait.hindered || diverted && s.state != resting
 		if owed, recent := s.wait.survey(s.next, receptive && s.awaitsSource(), passed); owed {
 			if debt == nil {
@@ -133,3 +143,32 @@ func (s *subscription) awaitsSource() bool {
 	hasCredit := s.needs == 0 && s.credit > s.spent
 	return hasCredit && s.state != due && !s.atHole && s.next < s.consumer.feed.block.Lanes.End(s.lane) && s.grantOfNext() != nil
 }
+
+// surveyOwing finds how far this feed has let the typical lanes of f+1 voters' workers fall behind.
+func (f *Feed) surveyOwing() {
+	if !trial.Owed && !trial.Late {
+		return
+	}
+	cluster := f.cfg.Trust.Cluster()
+	var lost wire.PerMember[[]time.Duration]
+	for _, c := range f.consumers {
+		for _, grant := range c.owned {
+			if s := c.subscriptions[grant.Strand()]; s != nil && !c.hasOwnGroup() && cluster.Votes(c.member) {
+				behind := s.wait.lost
+				if trial.Late {
+					behind = s.wait.late
+				}
+				lanes := lost.OrNew(c.member, func() *[]time.Duration { return new([]time.Duration) })
+				*lanes = append(*lanes, behind)
+			}
+		}
+	}
+	typical := make([]time.Duration, cluster.Witnesses())
+	for _, lanes := range lost.Values() {
+		typical = append(typical, quorum.Median(*lanes))
+	}
+	f.owing.Store(int64(quorum.Reached(cluster.Witnesses(), typical)))
+}
+
+// Owing is safe from any loop.
+func (f *Feed) Owing() time.Duration { return time.Duration(f.owing.Load()) }

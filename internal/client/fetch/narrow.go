@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client/fetch/sources"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/host/trial"
 )
 
 // strain has the latest spell in which the source's bytes were coming, but slowly.
@@ -24,6 +25,13 @@ func (s *source) strainedUntil() time.Time { return s.strain().Until }
 
 func (s *source) noteTransit(sent int64) {
 	f := s.fetcher
+	if trial.Yield {
+		defer func() {
+			mean := trial.Queued.Load()
+			trial.Queued.Store(mean + (int64(s.transit.Wait())-mean)/64)
+			trial.QueuedAt.Store(f.arrived.UnixNano())
+		}()
+	}
 	queued := func(s *source) bool { return s.transit.Queued(f.arrived) }
 	if s.transit.Note(sent, f.arrived); queued(s) && quorum.Count(f.active, queued) >= f.witnesses() {
 		f.conditions.NoteQueue(f.arrived)

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/host/trial"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 // process from ever looking idle, and the monitor then backs off to 10 ms. See journal/decisions/wake-ups.md.
 func CalmMonitor(ctx context.Context) {
 	processors := runtime.GOMAXPROCS(0)
-	for before := used(); ctx.Err() == nil && processors >= fewestProcessors; {
+	for before := used(); ctx.Err() == nil && !trial.NoCalm && processors >= fewestProcessors; {
 		now := used()
 		if now-before < review/busyParts {
 			time.Sleep(review)

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/trial"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
@@ -45,6 +46,9 @@ type progress struct {
 func (r *rationer) bytes() float64 { return r.Events() * r.eventBytes }
 
 func (r *rationer) executed(ex *state.Executed, window *credit.Window) {
+	if trial.NoRation {
+		return
+	}
 	now := &r.total
 	if ex.Height != r.height+1 { // what a jump passed over was not counted
 		r.marks = nil

@@ -125,3 +125,6 @@ func Later(a, b time.Time) time.Time {
 	}
 	return a
 }
+
+// Wait is how long the last frame queued.
+func (t *Transit) Wait() time.Duration { return t.queued }
