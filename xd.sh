@@ -11,9 +11,9 @@ python3 - $d/* <<'PY'
 import re,sys
 for f in sys.argv[1:]:
     s=open(f).read()
-    rows=re.findall(r'acked (\d+)/s .*?handled (\d+)/s .*?lag \d+ (\d+)s .*?cpu ([\d.]+)',s)
+    rows=re.findall(r'acked (\d+)/s .*?handled (\d+)/s .*?lag \d+ (\d+)s .*?cpu ([\d.]+).*? bundles (\d+)',s)
     col=lambda i:','.join(str(int(r[i])//1000) for r in rows[7:])
     lost={}
     for k,v in re.findall(r'lost:(\w+)=(\d+)',''.join([l for l in s.splitlines(True) if 'acked' in l][8:])): lost[k]=lost.get(k,0)+int(v)
-    print(f.split('/')[-1],'cpu',rows[2:3] and rows[2][3],'ack',col(0),'dl',col(1),'age',','.join(r[2] for r in rows[7:]),lost,s.splitlines()[-1][:110])
+    print(f.split('/')[-1],'cpu',rows[2:3] and rows[2][3],'ack',col(0),'dl',col(1),'age',','.join(r[2] for r in rows[7:]),'cpu',','.join(r[3] for r in rows[9::3]),'bu',','.join(r[4] for r in rows[9::3]),lost,s.splitlines()[-1][:40])
 PY

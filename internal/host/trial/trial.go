@@ -15,3 +15,6 @@ var NoRation, Owed, Late, Yield, NoCalm = on("noration"), on("owed"), on("late")
 
 // Queued is how long frames have lately waited for this process's workers, as of QueuedAt.
 var Queued, QueuedAt atomic.Int64
+
+// Floor lowers the least grant to 8 KiB, and Deep lets a ration fall to an eighth of the commits.
+var Floor, Deep = on("floor"), on("deep")

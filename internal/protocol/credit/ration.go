@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
+	"github.com/tallyway/tallylog/internal/host/trial"
 )
 
 // A window keeps appends to what brokers can execute, but delivery can be the scarcer: liars take appends and
@@ -51,6 +52,9 @@ func (f *Flow) Add(appended, committed, backlog float64) {
 
 // due returns the appends that the lanes can carry.
 func (f Flow) due() float64 {
+	if trial.Deep {
+		return max(f.committed-f.backlog/clearIn.Seconds(), f.committed/8)
+	}
 	return max(f.committed-f.backlog/clearIn.Seconds(), f.committed/mostGain)
 }
 
