@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
@@ -18,8 +19,8 @@ import (
 // givenUpRetry is how long a copy waits for room.
 const givenUpRetry = 5 * time.Second
 
-// givenUp copies each loose bundle of an era that a recovery ended to the voter's folder, before it is freed. No broker
-// can tell whether a lost block ordered it, and so whether it was acknowledged. It copies one at a time.
+// givenUp copies each loose bundle that a lost block may have ordered to the voter's folder, before it is freed.
+// No broker can tell whether one did, and so whether it was acknowledged. It copies one at a time.
 type givenUp struct {
 	*Broker
 	loop   loop.Loop
@@ -49,12 +50,12 @@ func (g *givenUp) free(refs ...batch.Ref) {
 		g.stores.Discard(refs...)
 		return
 	}
+	cuts := control.CutsOf(era, g.cfg.Trust.Chain())
 	for _, ref := range refs {
-		kept := func(s *wire.StreamInfo) bool { return s.Id == uint64(ref.Stream) && ref.Number < s.Next }
-		if uint64(ref.Stream) > era.Serial || slices.ContainsFunc(era.Terms.GetStreams(), kept) { // its own streams are all above its serial
-			g.stores.Discard(ref)
-		} else {
+		if cuts.MayHaveLost(ref) {
 			g.loop.Post(func() { g.add(ref) })
+		} else {
+			g.stores.Discard(ref)
 		}
 	}
 }

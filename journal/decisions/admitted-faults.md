@@ -29,7 +29,7 @@ Each part is **fixed**, **open** or **argued**. An open one has a marked test an
 | 10 | `consume --exec` does not check a closed output | Argued | Go's runtime has by then left exactly what a daemon's `1<>/dev/null` leaves. Without `--exec` the output is the only effect, so both are refused. With it, nothing says whether the command's printing matters, so a refusal would stop daemons whose commands only log |
 | 11 | A group whose start the first three rules moved keeps its skips in silence | Open | `TestAGroupThatWorkedFromAMovedStartIsToldFromASoundOne`. [One attempt](../bugs/groups/group-start-moved.md) refused sound groups too, and no other was made |
 | 12 | A deleted topic is called an idle session, so that an emitting worker retries | Fixed | `TestAWorkerWhoseResultsTopicIsDeletedCommitsNothingAndSaysWhy`, with [the producer's fix](../bugs/clients/deletion-called-idleness.md) |
-| 13 | `recover export --given-up` may list kept events | Argued | It takes a stream that closed before the cut, and chapters that retention has since removed. To tell would take a record of every stream for ever, and to leave such bundles out could hide the only copy of a lost payment. The export says that some may be in the log. It has never been seen |
+| 13 | `recover export --given-up` may list kept events | Fixed | `TestNoKeptBundleIsSetAsideOnceItsChapterHasExpired`, with [three facts in the opening](../bugs/recovery/kept-events-set-aside.md#closed-streams-and-earlier-recoveries) |
 | 13 | `status` does not miss a relay that was stopped by mistake | Argued | It gets the same signal as one that is stopped on purpose, and no configuration says which relays there should be |
 | 13 | `cert renew` passes a revoked key offline | Argued | A revocation from another machine leaves this one the same. The command says that it could not ask, and brokers refuse the renewed certificate |
 | 13 | An honest writer is blamed for a given-up event | Fixed | The script `recover-lost-votes`. The event still cannot be opened, which is open: `TestAnEventOpensThoughAnUnrelatedVoteBeforeItIsLost` |
@@ -71,7 +71,6 @@ These are open bugs, whatever the table says, and no fix has been tried. The mod
 | 2 | Two bits are damaged alike in every copy | Parity mends any bounded damage |
 | 5 | `archive_age` misses a bucket's replicas | S3 tells of replication, so an archiver could refuse it. The argument stands for snapshots |
 | 7 | A Kafka consumer breaks the order across topics | The gateway could wait for a commit at each change of topic, since a consumer that never commits loses its lane anyway |
-| 13 | `recover export --given-up` may list kept events | A record of closed streams |
 | | An expired reader opens later events | Brokers could give shares of a key only to certificates that are still valid, so a renewal need not hand over a secret |
 
 The first two keep their tests, which are marked as bugs again. The next three have no test.

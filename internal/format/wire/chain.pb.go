@@ -183,6 +183,8 @@ type Opening struct {
 	Streams         []*StreamInfo          `protobuf:"bytes,13,rep,name=streams,proto3" json:"streams,omitempty"`                                         // from the sixth rules: the id and next number of each that was open at proven
 	PausesRetention bool                   `protobuf:"varint,14,opt,name=pauses_retention,json=pausesRetention,proto3" json:"pauses_retention,omitempty"` // from the seventh rules: votes may be lost, so no event is removed until members reopen the cluster
 	Closes          bool                   `protobuf:"varint,15,opt,name=closes,proto3" json:"closes,omitempty"`                                          // from the eighth: clients wait for that too
+	LastStream      uint64                 `protobuf:"varint,16,opt,name=last_stream,json=lastStream,proto3" json:"last_stream,omitempty"`                // from the eighth: the highest id at proven, up to which the streams that are not listed had closed
+	CarriedBundles  []byte                 `protobuf:"bytes,17,opt,name=carried_bundles,json=carriedBundles,proto3" json:"carried_bundles,omitempty"`     // from the eighth: the first eight bytes of the hash of each bundle that the carried blocks order
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -320,6 +322,20 @@ func (x *Opening) GetCloses() bool {
 		return x.Closes
 	}
 	return false
+}
+
+func (x *Opening) GetLastStream() uint64 {
+	if x != nil {
+		return x.LastStream
+	}
+	return 0
+}
+
+func (x *Opening) GetCarriedBundles() []byte {
+	if x != nil {
+		return x.CarriedBundles
+	}
+	return nil
 }
 
 // EraRecord is what an opening repeats of an earlier one.
@@ -517,7 +533,7 @@ const file_chain_proto_rawDesc = "" +
 	"\x04kind\"V\n" +
 	"\x0eEraCertificate\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x12*\n" +
-	"\aaccepts\x18\x02 \x03(\v2\x10.tallylog.SignedR\aaccepts\"\xbd\x03\n" +
+	"\aaccepts\x18\x02 \x03(\v2\x10.tallylog.SignedR\aaccepts\"\x87\x04\n" +
 	"\aOpening\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -534,7 +550,10 @@ const file_chain_proto_rawDesc = "" +
 	"\x05rules\x18\f \x01(\rR\x05rules\x12.\n" +
 	"\astreams\x18\r \x03(\v2\x14.tallylog.StreamInfoR\astreams\x12)\n" +
 	"\x10pauses_retention\x18\x0e \x01(\bR\x0fpausesRetention\x12\x16\n" +
-	"\x06closes\x18\x0f \x01(\bR\x06closes\"\x8d\x01\n" +
+	"\x06closes\x18\x0f \x01(\bR\x06closes\x12\x1f\n" +
+	"\vlast_stream\x18\x10 \x01(\x04R\n" +
+	"lastStream\x12'\n" +
+	"\x0fcarried_bundles\x18\x11 \x01(\fR\x0ecarriedBundles\"\x8d\x01\n" +
 	"\tEraRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +

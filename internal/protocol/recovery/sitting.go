@@ -278,6 +278,9 @@ func (s *Sitting) Cut(state *control.State) (carried []*control.Decided, _ error
 			return nil, err
 		}
 	}
+	if identity.Rules(opening.Rules) >= identity.EighthRules {
+		control.NoteOrdered(opening, streams, carried)
+	}
 	kept := state.Cluster()
 	rules := max(kept.Rules(), identity.Rules(opening.Rules))
 	opening.PausesRetention = rules >= identity.SeventhRules && (!s.Plan.GetKeepsAll() || identity.RetentionPaused(kept))

@@ -210,7 +210,7 @@ func exportGivenUp(ctx context.Context, history *salvage.History, reader *privat
 	for _, doubt := range doubts {
 		note("Left out: %s", doubt)
 	}
-	note("Exported %s that a recovery left out. Nothing proves who sent them, or that they were acknowledged, and some may be in the log too.", english.Plural(events, "event", ""))
+	note("Exported %s that a recovery left out. Nothing proves who sent them, or that they were acknowledged, and any that was sent twice may be in the log too.", english.Plural(events, "event", ""))
 	if unopened > 0 {
 		note("%d of them could not be opened. A private topic takes the --profile of one of its readers, and nothing opens what was encrypted or compressed under a vote that no folder has.", unopened)
 	}

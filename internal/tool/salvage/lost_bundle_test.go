@@ -363,3 +363,51 @@ func TestSecondCopiesOfKeptBundlesAreNotSetAside(t *testing.T) {
 	}
 	s.expectAll(s.disks(3)...)
 }
+
+// Member 3 stops with bundles that it has yet to file, and returns once retention has removed their chapters.
+func TestNoKeptBundleIsSetAsideOnceItsChapterHasExpired(t *testing.T) {
+	t.Parallel()
+	recoverInPlace := func(s *stopped) {
+		restore := s.backUp()
+		for id := range 3 {
+			restore(id, true)
+		}
+		s.restartWithStores(0, 1, 2)
+		s.RunFor(10 * time.Second)
+		s.apply(s.plan())
+		s.RunFor(10 * time.Second)
+	}
+	for name, meanwhile := range map[string]func(*stopped){
+		"its stream closed before the cut": func(s *stopped) {
+			s.stopWithStores()
+			s.restartWithStores(0, 1, 2)
+			s.RunFor(time.Minute)
+			recoverInPlace(s)
+		},
+		"a second recovery has followed": func(s *stopped) {
+			recoverInPlace(s)
+			recoverInPlace(s)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := start(t, uint32(identity.NewestRules), identitytest.Stores(1), func(c *wire.Cluster) { c.Settings.RetentionBytes = 3 << 20 })
+			s.produce("kept-", firstLane)(100)
+			s.RunFor(300 * time.Millisecond)
+			s.Nodes[3].Kill()
+			s.Nodes[3].Stores[0].Kill()
+			meanwhile(s)
+			add := s.produce("later-", firstLane)
+			for range 250 {
+				add(40_000)
+			}
+			s.disk(3).Wipe()
+			s.restartWithStores(3)
+			s.RunFor(3 * time.Minute)
+			s.stopWithStores()
+			if got := s.setAside(s.disk(3)); len(got) > 0 {
+				t.Errorf("these were set aside: %.8q", got)
+			}
+		})
+	}
+}

@@ -10,6 +10,18 @@ Nothing was lost, but an operator who appended the export again would have doubl
 
 **After retention,** those chapters are gone. From the sixth rules an opening lists how far each open stream was ordered in its proven blocks, which no block of the parent era can contradict. A broker frees those bundles. `TestAMemberThatReturnsAfterRetentionSetsAsideJustWhatWasGivenUp` shows it.
 
-An opening says nothing of a stream that had closed before the cut, so by reasoning its kept bundles could still be set aside. Two simulated tries, with all relays restarted before the backup, did not show it. The manual still has the operator compare an export with the log.
-
 **Another race in that script** showed in those runs, in about one of four. It stopped the broker half a second after its start, before any checkpoint of its own had said that it has stores, so `inspect` took their bundles for missing. The script now waits for the broker to vote before it sends more.
+
+## Closed streams and earlier recoveries
+
+**How it showed.** A model reasoned that three kinds of kept bundle could still be set aside once their chapters had expired, and two simulated tries did not show it. It takes a store that stops with the bundle loose, and returns after the recovery and after retention.
+
+**Cause.** An opening said nothing of a stream that had closed before the cut, or of what its carried blocks ordered. And a broker looked only at the last recovery's opening, to which the streams of earlier eras are all unknown.
+
+**Fix.** No record of closed streams is needed. Every lost block comes after the proven one, so none can have ordered a bundle of a stream that was closed by then. Under the eighth rules an opening gives the highest stream id at that block, and eight bytes of the hash of each carried bundle. `control.Cuts` judges a bundle by the first recovery after its stream opened, whose opening it takes from the chain. A later one would call the stream closed, and so let go of what the first gave up.
+
+**Tests.** Both cases of `TestNoKeptBundleIsSetAsideOnceItsChapterHasExpired` failed before. `TestOnlyWhatALostBlockMayHaveOrderedCountsAsLost` has the carried bundle and its rival.
+
+**Cost.** An opening grows by a few bytes, and by eight for each carried bundle. A bundle of a closed stream that was never ordered is now freed, as it is with no recovery.
+
+**What an export can still share with the log.** A producer that leaves a slow relay sends its batch again through another, so a given-up bundle can hold a second copy of a kept batch. A program may also send an event again after the recovery. To leave those out would take the stores' folders and unexpired history, and was not tried. The manual has the operator compare an export with the senders' records.
