@@ -211,12 +211,12 @@ func (j *judge) fewestMoves() {
 	var stalled bool                // a lane was seen to be asked back for stalling, since before
 	var newest, newestBefore uint64 // worker ids rise by one with each join
 	lateSince, passed := lateEpochs{}, map[int]bool{}
-	unheard := map[uint64]bool{}     // workers that were seen so, since before
-	heldBack := -afterPenalty        // the latest description that showed a penalty
-	shed := map[uint64]int64{}       // when each deaf or slow worker was last seen to have given lanes up
-	late, putOff := lateMembers{}, 0 // and the moves that had to wait for those, since before
+	unheard := map[uint64]bool{} // workers that were seen so, since before
+	heldBack := -afterPenalty    // the latest description that showed a penalty
+	shed := map[uint64]int64{}   // when each deaf or slow worker was last seen to have given lanes up
+	late := lateWorkers{until: map[uint64]int64{}, fewest: map[uint64]int{}}
 	for i, d := range j.of[Described] {
-		late.follow(d)
+		late.follow(d, j.of[Described][min(i+1, len(j.of[Described])-1)].At)
 		if len(d.Group.Penalties) > 0 {
 			heldBack = i
 		}
@@ -246,17 +246,14 @@ func (j *judge) fewestMoves() {
 		}
 		maps.DeleteFunc(shed, func(_ uint64, at int64) bool { return d.At-at > int64(patience) })
 		others := slices.DeleteFunc(slices.Clone(d.Group.Workers), func(w tallylog.GroupWorker) bool { return shed[w.ID] > 0 })
-		waiting := !even(others, counts, allHeard, nil) && even(others, counts, allHeard, late)
-		if waiting {
-			putOff = max(putOff, movesToBeEven(counts, len(d.Group.Lanes)))
-		}
-		if j.require(even(others, counts, allHeard, late), "at rest, workers had %v lanes", counts); !allHeard || waiting {
+		if j.require(even(others, counts, allHeard, late.until), "at rest, workers had %v lanes", counts); !allHeard || !even(others, counts, allHeard, nil) {
 			continue // lanes may have passed some by, so the step is not over
 		}
 		if noneUnseen := known[newest+1] || newest == slices.Max(slices.Collect(maps.Keys(known))); before.Group != nil && noneUnseen {
-			j.judgeStep(before.Group, d.Group, int(newest-newestBefore), len(passed)+putOff, stalled, unheard, shed)
+			j.judgeStep(before.Group, d.Group, int(newest-newestBefore), len(passed)+late.madeUp(counts), stalled, unheard, shed)
 		}
-		before, newestBefore, stalled, putOff = d, newest, false, 0
+		before, newestBefore, stalled = d, newest, false
+		late.restart(counts)
 		clear(passed)
 		clear(unheard)
 	}
@@ -273,15 +270,15 @@ func (j *judge) justHindered(worker uint64, at int64) bool {
 }
 
 // even reports whether no worker has two lanes more than one that could take another. One that is
-// unheard cannot, and meanwhile the larger of two members may be at its ceiling. Nor can one of a late member.
-func even(workers []tallylog.GroupWorker, counts map[uint64]int, allHeard bool, late lateMembers) bool {
+// unheard cannot, and meanwhile the larger of two members may be at its ceiling. Nor can a late one.
+func even(workers []tallylog.GroupWorker, counts map[uint64]int, allHeard bool, late map[uint64]int64) bool {
 	held := map[string]int{}
 	for _, w := range workers {
 		held[w.Member] += counts[w.ID]
 	}
 	for _, giver := range workers {
 		for _, taker := range workers {
-			_, isLate := late[taker.Member]
+			_, isLate := late[taker.ID]
 			if counts[giver.ID] > counts[taker.ID]+1 && !taker.Unheard && !isLate && (allHeard || taker.Member == giver.Member || held[taker.Member] < held[giver.Member]) {
 				return false
 			}
@@ -290,41 +287,65 @@ func even(workers []tallylog.GroupWorker, counts map[uint64]int, allHeard bool, 
 	return true
 }
 
-// movesToBeEven returns the fewest moves that bring the counts within one of each other.
-func movesToBeEven(counts map[uint64]int, lanes int) int {
-	least, most := lanes/len(counts), (lanes+len(counts)-1)/len(counts)
-	short, over := 0, 0
-	for _, count := range counts {
-		short, over = short+max(least-count, 0), over+max(count-most, 0)
-	}
-	return max(short, over)
+// lateWorkers follows those that may gain no lane, since they are unheard or most of their member's lanes are late.
+type lateWorkers struct {
+	// until has when that may last have been so. A worker stays for a second more, since lanes come at the group's next review.
+	until map[uint64]int64
+	// fewest has the fewest lanes that each worker of a late member was seen with, since the last step was judged.
+	fewest map[uint64]int
 }
 
-// lateMembers has the members that may gain no lane, each with the time when most of its lanes were last seen to be late.
-type lateMembers map[string]int64
-
-// follow takes a group's next description. A member stays listed for a second, since lanes come at the group's next review.
+// follow takes a group's next description, and the time of the one after. On crowded cores those are seconds apart, and lanes grow late unseen.
 // One late lane is not enough, and those of a member's first unheard worker do not count, since its replacement is due a share.
-func (seen lateMembers) follow(d Entry) {
-	maps.DeleteFunc(seen, func(_ string, at int64) bool { return d.Began-at > int64(time.Second) })
-	held, late, hasUnheard := map[string]int{}, map[string]int{}, map[string]bool{}
+func (seen lateWorkers) follow(d Entry, next int64) {
+	maps.DeleteFunc(seen.until, func(_ uint64, at int64) bool { return d.Began-at > int64(time.Second) })
+	counts, held, late, hasUnheard := map[uint64]int{}, map[string]int{}, map[string]int{}, map[string]bool{}
 	for _, w := range d.Group.Workers {
-		if w.Unheard && !hasUnheard[w.Member] {
-			hasUnheard[w.Member] = true
-			continue
+		if w.Unheard {
+			seen.until[w.ID] = next
 		}
+		excused := w.Unheard && !hasUnheard[w.Member]
+		hasUnheard[w.Member] = hasUnheard[w.Member] || w.Unheard
 		for _, l := range d.Group.Lanes {
 			if l.Owner != w.ID {
 				continue
 			}
-			if held[w.Member]++; l.Lag >= lateAfter {
+			if counts[w.ID]++; excused {
+				continue
+			}
+			if held[w.Member]++; l.Lag+time.Duration(next-d.Began) >= lateAfter {
 				late[w.Member]++
 			}
 		}
 	}
-	for member, lanes := range late {
-		if lanes > 1 && 2*lanes > held[member] {
-			seen[member] = d.At
+	for _, w := range d.Group.Workers {
+		fewest, was := seen.fewest[w.ID]
+		if lanes := late[w.Member]; lanes > 1 && 2*lanes > held[w.Member] {
+			seen.until[w.ID] = next
+		} else if !was {
+			continue
+		}
+		if !was || counts[w.ID] < fewest {
+			seen.fewest[w.ID] = counts[w.ID]
+		}
+	}
+}
+
+// madeUp counts the lanes that late members have since gained. Each may have gone to another worker first, though no description shows that.
+func (seen lateWorkers) madeUp(counts map[uint64]int) (lanes int) {
+	for worker, fewest := range seen.fewest {
+		lanes += max(counts[worker]-fewest, 0)
+	}
+	return lanes
+}
+
+// restart begins a step. Those that are still late may be passed by in that one too.
+func (seen lateWorkers) restart(counts map[uint64]int) {
+	for worker := range seen.fewest {
+		if _, still := seen.until[worker]; still {
+			seen.fewest[worker] = counts[worker]
+		} else {
+			delete(seen.fewest, worker)
 		}
 	}
 }

@@ -202,3 +202,51 @@ func TestOnlyItsOwnLateLanesExplainThatAMemberGainsNoneAndOnlyForASecond(t *test
 		}
 	}
 }
+
+// Worker 3 goes while worker 2 may gain no lane. On crowded cores, a state is described once or never.
+func TestLanesThatPassedAWorkerByAreExcusedHoweverSeldomTheGroupIsDescribed(t *testing.T) {
+	const ms = time.Millisecond
+	type sight struct {
+		at, lag time.Duration // the lag is that of worker 2's lanes
+		owners  string
+		unheard bool
+	}
+	const three, passedBy, mended = "111122223333", "111122221111", "111122221122"
+	for name, c := range map[string]struct {
+		sights []sight
+		end    time.Duration
+		broken bool
+	}{
+		"the uneven state is seen once":  {sights: []sight{{200 * ms, 2700 * ms, three, false}, {1600 * ms, 0, passedBy, false}}, end: 2200 * ms},
+		"it is never seen":               {sights: []sight{{200 * ms, 2700 * ms, three, false}}, end: 2200 * ms},
+		"its lanes grow late unseen":     {sights: []sight{{200 * ms, 2000 * ms, three, false}}, end: 1200 * ms},
+		"they have no time to grow late": {sights: []sight{{200 * ms, 1000 * ms, three, false}}, end: 1200 * ms, broken: true},
+		"it has just been heard again":   {sights: []sight{{200 * ms, 0, passedBy, true}, {300 * ms, 0, passedBy, false}, {800 * ms, 0, passedBy, false}}, end: 900 * ms},
+		"it was heard again long ago":    {sights: []sight{{200 * ms, 0, passedBy, true}, {300 * ms, 0, passedBy, false}, {1400 * ms, 0, passedBy, false}}, end: 1500 * ms, broken: true},
+	} {
+		j := &judge{verdict: &Verdict{}, of: map[Kind][]Entry{}}
+		for _, s := range slices.Concat([]sight{{0, 0, three, false}, {100 * ms, 0, three, false}}, c.sights, []sight{{c.end, 0, mended, false}, {c.end + 100*ms, 0, mended, false}}) {
+			version := slices.Index([]string{three, passedBy, mended}, s.owners)
+			g := &tallylog.GroupInfo{Version: uint64(version), Workers: []tallylog.GroupWorker{{ID: 1, Member: "a"}, {ID: 2, Member: "b", Unheard: s.unheard}, {ID: 3, Member: "c"}}}
+			if version > 0 {
+				g.Workers = g.Workers[:2]
+			}
+			for i, sign := range s.owners {
+				l := tallylog.GroupLane{Lane: i, Owner: uint64(sign - '0')}
+				for _, moved := range []bool{version > 0 && three[i] != passedBy[i], version > 1 && passedBy[i] != mended[i]} {
+					if moved {
+						l.Epoch++
+					}
+				}
+				if l.Owner == 2 {
+					l.Lag = s.lag
+				}
+				g.Lanes = append(g.Lanes, l)
+			}
+			j.of[Described] = append(j.of[Described], Entry{Began: int64(s.at), At: int64(s.at), Group: g})
+		}
+		if j.fewestMoves(); (len(j.verdict.Violations) > 0) != c.broken {
+			t.Errorf("%s: %+v", name, j.verdict.Violations)
+		}
+	}
+}

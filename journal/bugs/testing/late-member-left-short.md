@@ -16,4 +16,8 @@ The other records had 4, 4, 4, 4 and 0, where the late lanes were those of a dea
 
 ## Seen again
 
-At e1665353, on very crowded cores, `tallylab audit --with results,recovery --duration 6s --rate 1000 --from 88202` broke `fewest-moves` once: five lanes moved where four had to. A worker died while another's lanes were all late, so one of its lanes moved twice. The check allows for that only if two descriptions in a row show the uneven counts, and here one did. That was read from the record, by a model that checked the promises, and is not mended.
+At e1665353, on very crowded cores, `tallylab audit --with results,recovery --duration 6s --rate 1000 --from 88202` broke `fewest-moves` once: five lanes moved where four had to. A worker died while another's lanes were all late, so one of its lanes moved twice. The check allowed for that only if two descriptions in a row showed the uneven counts, and here one did. A model that checked the promises found it.
+
+The product kept the manual's rule, and the check was wrong: on crowded cores, descriptions were 1.4 s apart, so a state may be seen once or never. It now allows as many further moves as the late member's workers go on to gain, whether or not it saw the uneven state. That replaces the count of moves that were put off. A lane also counts as late if it could have become so before the next description.
+
+The record now passes with the same 281 things judged. With a random third of its descriptions left out, it broke in 199 of 200 draws before, and in none after. `TestLanesThatPassedAWorkerByAreExcusedHoweverSeldomTheGroupIsDescribed` has four cases that broke before, and two that must still break. No earlier test of the check was changed.
