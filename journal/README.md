@@ -53,6 +53,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [costs-on-the-way-in](decisions/costs-on-the-way-in.md) | A relay trusts its own producers, and the bytes are near their floor |
 | [room-in-the-voter](decisions/room-in-the-voter.md) | The voter drops its passes over all streams, and writes checkpoints beside a backlog |
 | [seventh-at-full-size](decisions/seventh-at-full-size.md) | What 268 machines showed of the beat, the spool and the worst day |
+| [eighth-at-full-size](decisions/eighth-at-full-size.md) | Stores' links are the wall, and half of what they sent was not needed |
 | [full-size](decisions/full-size.md) | Stores shorten the gap between blocks, and a waiting broker holds only floods |
 | [standing-orders](decisions/standing-orders.md) | Peers forward a stream that its relay withholds |
 | [choosing-relays](decisions/choosing-relays.md) | A member's relays compare their times |

@@ -29,3 +29,12 @@ A third timing followed the fixes to dates, participants and the audit log. This
 | `ef4771af` | 52, 54, 64, 55 | 95, 102, 125, 95 | 188, 190, 193, 194 |
 
 This job has no stores, archivers, gateway or faults. What the fixes cost there was not measured, and each bug's file says what is expected.
+
+## The first fixes under the eighth rules
+
+`501efc81` and `0b27131f` ran in turn on one quiet machine of 32 cores, three times each.
+
+| Scenario | p99 in ms: `501efc81`; `0b27131f` | µs an event |
+|---|---|---|
+| `clearing.toml` at 110,000 events/s | 74 to 76; 74 to 87 | 144 to 146; 148 to 157 |
+| `with-stores.toml` beside two liars | 36 to 37; 36 | 261 to 269; 273 to 278 |

@@ -7,3 +7,69 @@ The shape is [the seventh's](seventh-at-full-size.md), with 268 shared virtual m
 One machine has no links to fill, and cannot carry the load.
 
 1. Which links fill first as the load rises, with and without liars? How many bytes and packets does each role send to each other? How long does the build with the ration take to get level after a loss of power?
+
+## The first cluster: stores' links are the wall
+
+It ran `501efc81`, once for each row, with 31 to 41 cores stolen. No run lost an event or a lane. Latencies are p50 / p99 in ms.
+
+| Run | Result |
+|---|---|
+| 400,000 events/s | 51 / 73. The limit for that run was 22 / 29, so 2.3 and 2.5 times. The first second's p99 was 152, and 72 to 160 in the other runs |
+| A ramp, with no liar | 600,000/s had a p99 of about 100. Of 800,000 it delivered 750,000, and of 1,200,000 about 870,000 |
+| `ramp-liars.toml` | 600,000/s had a p99 of 0.1 to 1.3 s. Past that it delivered about 660,000, and for four seconds only 397,000 to 461,000. The group's backlog reached 1.7 million |
+| `power.toml` | **It failed,** since it was usual only after 14.5 s. Delivery came back 2.5 s after the first acknowledgement, and then ran at 550,000 to 770,000/s |
+
+### Bytes and packets, by kind
+
+Each machine read its sockets' counters every two seconds. These are the mean machine's, for each second at 400,000 events/s.
+
+| From | To | MB | Packets with data | Bare acknowledgements that came back |
+|---|---|---|---|---|
+| A producers' machine | Relays | 22.5 | 914 | 392 |
+| A relay | Stores | 106.5 | 2,136 | 793 |
+| A store | Its siblings | 37.0 | 1,055 | 438 |
+| | Workers | 46.0 | 3,480 | 1,792 |
+| | Its voter | 3.5 | 760 | 246 |
+| | Relays | 0.5 | 361 | 53 |
+| | Other members' stores | 1.2 | 70 | 159 |
+| A voter | Its stores | 9.7 | 3,613 | 778 |
+| | Other voters | 3.5 | 1,747 | 425 |
+| | Workers | 0.2 | 737 | 738 |
+
+### The roofline
+
+An event is 1.065 KB on the wire. A store's machine carried at most 470 to 600 MB/s, in and out together, and at most 300 outward. Near that its tunnel queued, round trips to it took 30 to 120 ms, and packets were lost, while a third of its processors was idle. A relay sent up to 326 MB/s.
+
+| Link | Copies of each event, at the least | At 500 MB/s a store, and 300 a relay |
+|---|---|---|
+| 28 relays, outward | 7 | 1,130,000 events/s |
+| 42 stores, with no liar | 7 in, 3 to workers, and 2.5 between siblings, which count twice | 1,310,000 |
+| 30 honest stores, beside two liars | 5 in, and the same | 1,080,000 |
+
+Those need perfectly even loads. What stores really sent was nearly twice the least, and the waste grew just when links filled:
+
+| A store's MB/s | From relays | To workers | To siblings, and five sixths of the last | Pulled by other members | Out in all | The least |
+|---|---|---|---|---|---|---|
+| 400,000/s | 71 | 46 | 37, 38 | 1.2 | 88 | 59 |
+| 600,000/s | 105 | 73 | 60, 60 | 1.7 | 140 | 89 |
+| 750,000/s | 118 | 91 | 97, 76 | 9 | 204 | 111 |
+| 870,000/s | 142 | 91 | 93, 76 | 13.5 | 205 | 129 |
+| Beside liars, 680,000/s | 111 | 65 | 87, 54 | 14.6 | 173 | 100 |
+
+Loads were far from even, too. One member's stores took between 34 and 222 MB/s from relays, and streams moved between stores 700 times in a run.
+
+**A wrong guess.** I had taken the busiest member's four relays for the wall. But producers spread over all 28, which sent 111 to 218 MB/s each at 750,000 events/s.
+
+### Where the time went at 400,000 events/s
+
+| Since the relay | Half of the members | A quorum | The last | Who was last |
+|---|---|---|---|---|
+| It has reached a store | 4.6 / 8.2 | 5.2 / 9.3 | 7.4 / 30 | One store, for 7% |
+| It is on disk | 9.4 / 14 | 10.3 / 17 | 15 / 74 | One store, for 11% |
+| The voter knows that | 11 / 17 | 12 / 20 | 19 / 82 | That store's member, for 24% |
+| Its block is proposed | 24 / 35 | 24 / 36 | 26 / 39 | One voter, for 37% |
+| It is decided | 31 / 43 | 31 / 43 | 32 / 46 | The same, for 32% |
+| It is executed | 31 / 44 | 32 / 44 | 35 / 58 | One voter, for 27% |
+| A worker has three copies | | | 39 / 55 | |
+
+The mean event had waited 6.7 ms in its producer, and 0.8 at its relay. A store's write and sync took about 2.4 ms, and a bundle mostly waited for the one before.
