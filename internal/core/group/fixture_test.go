@@ -29,6 +29,7 @@ type fixture struct {
 	ends     ends
 	view     Workers
 	records  []*wire.GroupRecord
+	stalls   []Stall
 	peers    map[wire.MemberID]identity.Peer
 }
 
@@ -61,7 +62,7 @@ func (f *fixture) lanes() []*wire.GroupLaneState { return f.groups.named(identit
 // block ends the block in hand, and returns its records.
 func (f *fixture) block() []*wire.GroupRecord {
 	changes := f.groups.EndBlock(f.env)
-	f.view, f.records = changes.Workers, append(f.records, changes.Records...)
+	f.view, f.records, f.stalls = changes.Workers, append(f.records, changes.Records...), append(f.stalls, changes.Stalls...)
 	f.env.Height++
 	f.env.Time += int64(blockPeriod)
 	f.env.Settled, f.env.Steady = f.env.Time, f.env.Time

@@ -117,4 +117,7 @@ func TestASlowWorkerHandsOverLanesThatWaitBehindItsOthersAndIsNotBlamed(t *testi
 	if t.Logf("it stood for %v", stood); stood > 45*time.Second || taken > 0 || len(fleet.describe().Penalties) > 0 {
 		t.Errorf("%d lanes were taken, and the penalties are %v", taken, fleet.describe().Penalties)
 	}
+	if len(fleet.stalls) == 0 || slices.ContainsFunc(fleet.stalls, func(s Stall) bool { return !s.Queued || len(s.Readings) == 0 }) {
+		t.Errorf("the handovers were explained as %v", fleet.stalls)
+	}
 }

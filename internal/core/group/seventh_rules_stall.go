@@ -60,6 +60,7 @@ func judgeByOffers(g *group, env Env, f figures) []verdict {
 			takeForColleague(g, env, number, found.Notice, halted, c)
 		case found.Finding == stall.Queued:
 			if l.Moving == wire.Cause_CAUSE_NONE { // a slow worker hands it over, and a hostile one must or stall
+				g.spells.explain(g, number, stall.Queued)
 				g.askToGiveUp(env, l, wire.Cause_CAUSE_LOAD)
 				l.Target = 0
 			}
@@ -140,7 +141,7 @@ func losesAgain(g *group, env Env, member uint32) bool {
 // takeStalled starts a handoff whose deadline is the end of the notice.
 func takeStalled(g *group, env Env, number int, notice int64) {
 	l := g.Lanes[number]
-	g.all.stalls = append(g.all.stalls, g.spells.explain(g, number))
+	g.spells.explain(g, number, stall.Stalled)
 	g.askToGiveUp(env, l, wire.Cause_CAUSE_STALL)
 	l.MovingSince = min(l.MovingSince, env.Elapsed-max(0, deadline(g.config(env), l.Moving)-notice))
 	l.Target = 0

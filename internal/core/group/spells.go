@@ -14,8 +14,10 @@ import (
 // keptReviews is about twice the default stall age.
 const keptReviews = 20
 
-// Stall is a lane that was asked back for stalling. No root covers it.
+// Stall is a lane that was asked back for being late. No root covers it.
 type Stall struct {
+	// Queued says that it has not stalled, and has only waited long behind its worker's other lanes.
+	Queued         bool
 	Group, Worker  string
 	Member         wire.MemberID
 	Lane           uint32
@@ -72,10 +74,11 @@ func (all spells) noteReview(g *group, env Env, lanes []stall.Lane) {
 	}
 }
 
-func (all spells) explain(g *group, number int) Stall {
+// explain reports a lane that is being asked back.
+func (all spells) explain(g *group, number int, found stall.Finding) {
 	l := g.Lanes[number]
-	return Stall{
-		Group: g.Name, Worker: g.session(l.Owner).Name, Member: wire.MemberID(l.Member), Lane: uint32(number), Epoch: l.Epoch,
+	g.all.stalls = append(g.all.stalls, Stall{
+		Queued: found == stall.Queued, Group: g.Name, Worker: g.session(l.Owner).Name, Member: wire.MemberID(l.Member), Lane: uint32(number), Epoch: l.Epoch,
 		Committed: l.Committed, End: l.ReviewedEnd, Readings: slices.Clone(all[uint32(number)].readings),
-	}
+	})
 }

@@ -15,7 +15,7 @@ import (
 // A member's workers may stall hundreds of lanes at once, again and again.
 const stallsAtOnce, stallsASecond = 256, 4
 
-// stallLog says how the clock ran of each lane that is asked back for stalling.
+// stallLog says how the clock ran of each lane that is asked back for being late.
 type stallLog struct {
 	log      *slog.Logger
 	lines    *rate.Limiter
@@ -39,7 +39,11 @@ func (l *stallLog) note(now time.Time, o *state.Outcome) {
 		if l.unlogged > 0 {
 			details, l.unlogged = append(details, "unlogged", l.unlogged), 0
 		}
-		l.log.Info("a lane has stalled", details...)
+		if s.Queued {
+			l.log.Info("a lane has waited long behind its worker's others", details...)
+		} else {
+			l.log.Info("a lane has stalled", details...)
+		}
 	}
 }
 
