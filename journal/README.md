@@ -42,6 +42,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [warning-before-a-stall](decisions/warning-before-a-stall.md) | A worker is warned half way to a stall, and then asks every broker |
 | [lagging-brokers](decisions/lagging-brokers.md) | Appends wait for the brokers that consumers need |
 | [appends-give-way](decisions/appends-give-way.md) | Brokers that keep a group waiting ration appends to what it commits |
+| [window-on-the-backlog](decisions/window-on-the-backlog.md) | One formula holds a waiting group about a second behind, and quick brokers state it for slow ones |
 | [short-of-processors](decisions/short-of-processors.md) | On a shared machine the workers starve, which no brake sees. On short servers, a ration must cut deep |
 | [slow-servers](decisions/slow-servers.md) | A slow relay or store says so itself |
 | [crowded-stores](decisions/crowded-stores.md) | Each store gets the share of streams, workers and kept lanes that it can carry |

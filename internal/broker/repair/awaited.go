@@ -62,9 +62,9 @@ func (k *keeper) followGroups() {
 // membersShortOf counts those with a lane that has yet to be committed up to some end. Any f may hold theirs back on purpose.
 func membersShortOf(c *group.Commits, end func(lane.ID) uint64) int {
 	members := map[wire.MemberID]bool{}
-	for number, member := range c.Served {
-		if !members[member] && c.From[number] < end(lane.ID{Topic: c.Topic, Number: number}) {
-			members[member] = true
+	for _, l := range c.Served {
+		if !members[l.Member] && c.From[l.Number] < end(lane.ID{Topic: c.Topic, Number: l.Number}) {
+			members[l.Member] = true
 		}
 	}
 	return len(members)

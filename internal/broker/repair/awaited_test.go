@@ -15,9 +15,10 @@ import (
 
 // keptWaiting has some brokers keep a group waiting, whose three members have each committed a lane up to a height.
 func (c *cluster) keptWaiting(by []wire.Seat, heights [datadirtest.Lanes]uint64) {
-	commits := group.Commits{Topic: 1, Short: by, Served: map[uint32]wire.MemberID{}}
+	commits := group.Commits{Topic: 1, Short: by}
 	for number, height := range heights {
-		commits.From, commits.Served[uint32(number)] = append(commits.From, c.script.End(number, height)), wire.MemberID(number)
+		commits.From = append(commits.From, c.script.End(number, height))
+		commits.Served = append(commits.Served, group.ServedLane{Number: uint32(number), Member: wire.MemberID(number)})
 	}
 	c.commits = []group.Commits{commits}
 }

@@ -17,11 +17,17 @@ type Commits struct {
 	Idle bool
 	// Interval is the time between one worker's commits.
 	Interval time.Duration
-	// Short has the brokers that keep workers of several members waiting. If there are any, Served has each
-	// lane's member, or nothing if the lane has no owner or its next event is in no broker's history. Nor has it
-	// participants, since any number of those may be hostile, and f+1 members here can have appends rationed.
-	Short  []wire.Seat
-	Served map[uint32]wire.MemberID
+	// Short has the brokers that keep workers of several members waiting.
+	Short []wire.Seat
+	// Served leaves out a lane that has no owner, or whose next event is in no broker's history. Nor has it
+	// participants', since any number of those may be hostile, and f+1 members here can have appends rationed.
+	Served []ServedLane
+}
+
+// ServedLane is one whose events brokers should be sending to a member's worker.
+type ServedLane struct {
+	Number uint32
+	Member wire.MemberID
 }
 
 // Commits returns those of every group that retention waits for.
@@ -33,15 +39,12 @@ func (gs *Groups) Commits(env Env) (all []Commits) {
 			}
 			c := Commits{Group: g.Name, Topic: topic, From: make([]uint64, len(g.Lanes)), Idle: len(g.Workers) == 0, Short: shortBrokers(g, env)}
 			c.Interval = time.Duration(g.commitInterval(env))
-			if c.Short != nil {
-				c.Served = make(map[uint32]wire.MemberID, len(g.Lanes))
-			}
 			for number := range g.Lanes {
 				s := strandAt(g, place, number)
 				if c.From[number] = max(s.Committed, env.Lanes.Start(s.id)); s.finished() {
 					c.From[number] = math.MaxUint64
-				} else if c.Short != nil && s.whole.Owner != 0 && c.From[number] == s.Committed && env.Cluster.Votes(wire.MemberID(s.whole.Member)) {
-					c.Served[s.id.Number] = wire.MemberID(s.whole.Member)
+				} else if s.whole.Owner != 0 && c.From[number] == s.Committed && env.Cluster.Votes(wire.MemberID(s.whole.Member)) {
+					c.Served = append(c.Served, ServedLane{s.id.Number, wire.MemberID(s.whole.Member)})
 				}
 			}
 			all = append(all, c)

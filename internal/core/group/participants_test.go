@@ -1,7 +1,6 @@
 package group
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -73,7 +72,7 @@ func TestParticipantsLanesBringNoRationAbout(t *testing.T) {
 	c.run(5 * time.Second)
 	c.owe([]wire.MemberID{0, 1, 2}, 0, func(uint32, *wire.GroupLaneState) bool { return true })
 	served := c.groups.Commits(c.env)[0].Served
-	if members := slices.Compact(slices.Sorted(maps.Values(served))); !slices.Equal(members, []wire.MemberID{0}) {
-		t.Errorf("the lanes of members %v count", members)
+	if len(served) == 0 || slices.ContainsFunc(served, func(l ServedLane) bool { return l.Member != 0 }) {
+		t.Errorf("these lanes count: %v", served)
 	}
 }

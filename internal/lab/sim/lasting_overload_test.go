@@ -56,6 +56,7 @@ func lastingOverload(l *load, rate int) []figure {
 	normal := l.heal(rate) - ended
 	return []figure{
 		atLeast("peak-events/s", peak, 250),
+		noted("mean", (rates[0]+rates[1]+rates[2])/3),
 		noted("first/peak", rates[0]/peak), // a backlog forms before appends give way, and it costs more to send
 		atLeast("later/peak", slices.Min(rates[1:])/peak, 0.9),
 		atMost("s-of-backlog", float64(most)/peak, 8),

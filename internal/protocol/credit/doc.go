@@ -13,8 +13,8 @@
 // to the (n-f)-th largest grant, and splits it in turn by [ProducerGrant]. Every sender obeys its
 // grant, so a backlog waits in producers' buffers, where it costs nobody else anything.
 //
-// Delivery can be scarcer than execution. A broker that keeps a group waiting then states a [Ration] of bytes a
-// second, which follows what the group commits. A relay keeps to one if f+1 brokers are such poor sources.
+// Delivery can be scarcer than execution. Brokers that keep a group waiting then state a [Ration] of bytes a
+// second, which holds its backlog near a target. A relay keeps to one if f+1 brokers are such poor sources.
 //
 // Messages are governed by [Paces], since each batch and bundle costs every broker a signature check
 // however small it is. They are spaced by queueing, by overdue answers and by the cluster's budget of

@@ -1,10 +1,8 @@
 package credit
 
 import (
-	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -13,114 +11,96 @@ import (
 
 // A window keeps appends to what brokers can execute, but delivery can be the scarcer: liars take appends and
 // serve nothing. Appends would then take the servers' time from delivery, and the backlog would take the rest.
-// So a broker that keeps a group waiting rations appends to what the group gets.
-// See journal/decisions/appends-give-way.md.
+// So brokers that keep a group waiting hold its backlog to a window of its own: appends get what the group
+// handles, and a part of what its backlog is short of a target. See journal/decisions/window-on-the-backlog.md.
 
 const (
-	// Lanes that are on time may grow by so much. So late ones count once they have a ninth of the load.
-	headroom = 1.125
-	// A ration leaves room to work off a backlog in clearIn, but no group gets more than mostGain times what is appended for it.
-	clearIn, mostGain = 8 * time.Second, 2
-	// While groups' backlog is of less than levelWithin, nothing cuts a ration, and it grows by so much. Their
-	// commits then vary only with what is appended, and a broker on a slow machine always has a queue.
-	levelWithin, levelGrowth = 500 * time.Millisecond, 1.15
-	// One review cuts no deeper than this, since commits come in bursts. A ration that has grown too far gets an early cut.
-	deepestCut, earlyCut = 0.7, 0.93
-	// Events cost less to send from a backlog than to append and send, so only this part of what groups got goes back at once.
-	regained = 0.9
-	// A ration grows by creep at each review, and by easing times the square of those in a row that find all keeping up.
-	creep, easing = 0.01, 0.002
-	// Groups keep up while they commit this part of what is appended. One that is neither level nor
-	// kept waiting at any of so many reviews is slow by itself.
-	keepingUp, slowAfter = 0.96, 15
-	// A ration ends once it is so many times what is used, and all have kept up at so many reviews.
-	unusedAt, endsAfter = 1.5, 5
+	// A backlog settles at so many spans of delivery, which keeps sources busy, and nears that over clearIn spans.
+	// With none, appends grow by the ratio of the two.
+	target, clearIn = 0.4, 2
+	// A group is believed at once when it handles more, and by this part at each review when it handles less.
+	// The backlog answers for a dip, and would have run out by the time that a lower rate had been cut for it too.
+	fading = 0.4
+	// However deep a backlog is, lanes that are on time may grow by headroom, so late ones count once they have a ninth
+	// of the load. Those keep one part in mostGain of what is handled of them.
+	headroom, mostGain = 1.125, 8
+	// A ration ends after so many reviews at which no group was kept waiting for half the target.
+	endsAfter = 4
 	// MinRation is what a relay may always send in a second.
 	MinRation = 32 << 10
 	// Trails is stated by a trailing broker that has no ration. It cannot tell how groups fare, and is no source for them.
 	Trails = -1
 )
 
-// Flow sums up some of the groups' lanes. Rates are of events in a second.
-type Flow struct{ appended, committed, backlog float64 }
-
-// Add takes one lane. Its backlog leaves out what may only be waiting for the next commit.
-func (f *Flow) Add(appended, committed, backlog float64) {
-	f.appended, f.committed, f.backlog = f.appended+appended, f.committed+committed, f.backlog+backlog
+// Flow is what became of some lanes in the last span, which is a few seconds. All are in events a second.
+type Flow struct {
+	Appended, Handled float64
+	Backlog           float64 // that would clear it in a span
 }
 
-// due returns the appends that the lanes can carry.
-func (f Flow) due() float64 {
-	return max(f.committed-f.backlog/clearIn.Seconds(), f.committed/mostGain)
+func (f *Flow) add(more Flow) {
+	f.Appended, f.Handled, f.Backlog = f.Appended+more.Appended, f.Handled+more.Handled, f.Backlog+more.Backlog
 }
 
-// Supply is what a broker has lately seen of appends and delivery.
+// Supply is what one group has had in the last span.
 type Supply struct {
-	Appended float64 // events in a second, to all topics
-	// All is every lane of the groups that have workers. Late is those of the groups that this broker
-	// keeps waiting, if they are late, by their owners' members.
-	All  Flow
-	Late []Flow
-	// Queued is set while new events queue at this broker, which shows a shortage seconds before commits do.
-	Queued bool
+	Group string
+	// KeptWaiting says that servers are among the causes of its backlog. Otherwise no lane counts as late.
+	KeptWaiting bool
+	all, late   []Flow // by member
 }
 
-// due counts no member for more than the (f+1)-th, so that no f can bring a ration about.
-func (s *Supply) due(faulty int) float64 {
-	excesses := make([]float64, max(len(s.Late), faulty+1))
-	for i, late := range s.Late {
-		excesses[i] = max(headroom*late.appended-late.due(), 0)
+// Add takes one of a member's lanes.
+func (s *Supply) Add(member wire.MemberID, lane Flow) {
+	for len(s.all) <= int(member) {
+		s.all, s.late = append(s.all, Flow{}), append(s.late, Flow{})
 	}
-	due, most := headroom*s.Appended, quorum.Reached(faulty+1, excesses)
-	for _, excess := range excesses {
-		due -= min(excess, most)
+	if s.all[member].add(lane); s.KeptWaiting && lane.Backlog > target/2*lane.Handled {
+		s.late[member].add(lane)
 	}
-	return due
+}
+
+// trustedSum counts no member for more than the (f+1)-th, so that no f can raise it.
+func trustedSum(members []Flow, faulty int, figure func(Flow) float64) (sum float64) {
+	figures := make([]float64, len(members))
+	for i, flow := range members {
+		figures[i] = figure(flow)
+	}
+	most := max(quorum.Reached(faulty+1, figures), 0)
+	for _, figure := range figures {
+		sum += min(figure, most)
+	}
+	return sum
 }
 
 // Ration is the rate of appends that one broker allows. The zero value has no limit.
 type Ration struct {
-	events float64 // in a second, or 0
-	// Reviews since groups were level or kept waiting, and since all have kept up.
-	behind, calm int
+	events  float64            // in a second, or 0
+	left    int                // reviews until it ends
+	carried map[string]float64 // the appends that each group has lately kept up with
 }
 
-// Review is for about once a second. No ration begins while the late lanes gain, however slowly.
-func (r *Ration) Review(s *Supply, faulty int) {
-	if r.events > 0 && s.All.backlog < levelWithin.Seconds()*s.All.appended {
-		r.behind, r.calm, r.events = 0, r.calm+1, r.events*levelGrowth
-		r.endIfUnused(s)
-		return
+// Review is for about once a second. It takes the events a second that were appended to all topics in the last span.
+// No ration begins while the late lanes gain, however slowly.
+func (r *Ration) Review(appended float64, groups []*Supply, faulty int) {
+	least, before := math.Inf(1), r.carried
+	r.left, r.carried = max(r.left-1, 0), map[string]float64{}
+	for _, s := range groups {
+		carried := appended - trustedSum(s.all, faulty, func(f Flow) float64 { return f.Appended - f.Handled })
+		carried += (1 - fading) * max(before[s.Group]-carried, 0)
+		backlog := trustedSum(s.all, faulty, func(f Flow) float64 { return max(f.Backlog, 0) })
+		due := max(
+			carried+(target*carried-backlog)/clearIn,
+			headroom*appended-trustedSum(s.late, faulty, func(f Flow) float64 { return headroom*f.Appended - f.Handled/mostGain }),
+		)
+		losing := quorum.Count(s.late, func(f Flow) bool { return f.Handled < f.Appended })
+		if losing > faulty && due < appended || r.events > 0 && s.KeptWaiting && backlog > target/2*carried {
+			r.left = endsAfter
+		}
+		least, r.carried[s.Group] = min(least, due), carried
 	}
-	losing := quorum.Count(s.Late, func(late Flow) bool { return late.committed < late.appended })
-	if due := s.due(faulty); due < s.Appended && (r.events > 0 || losing > faulty) {
-		// Appends come in bursts after a wait, and one of those must not raise the ration.
-		*r = Ration{events: max(due, deepestCut*min(s.Appended, cmp.Or(r.events, s.Appended)))}
-		return
-	} else if r.events == 0 {
-		return
-	}
-	if r.behind, r.calm = r.behind+1, r.calm+1; s.All.backlog < s.All.appended {
-		r.behind = 0
-	}
-	blameless := r.behind <= slowAfter
-	if s.Queued || r.behind > 0 && blameless && s.All.committed < keepingUp*s.All.appended {
-		r.calm = 0
-	}
-	if s.Queued && blameless && s.Appended > 0 && s.All.committed < s.All.appended {
-		r.events = min(r.events, s.Appended*min(max(s.All.committed/s.All.appended, deepestCut), earlyCut))
-		return
-	}
-	r.events *= 1 + creep + easing*float64(r.calm*r.calm)
-	if s.All.appended > 0 { // what a backlog no longer needs goes back at once
-		r.events = max(r.events, regained*s.Appended*min(s.All.due()/s.All.appended, mostGain))
-	}
-	r.endIfUnused(s)
-}
-
-func (r *Ration) endIfUnused(s *Supply) {
-	if r.calm >= endsAfter && r.events > unusedAt*s.Appended {
-		r.events = 0
+	if r.events = max(least, 1); r.left == 0 || len(groups) == 0 {
+		r.events, r.left = 0, 0
 	}
 }
 
@@ -137,7 +117,7 @@ func (w *Window) splitRation() {
 	}
 	demands := map[wire.MemberID][]float64{}
 	for _, f := range w.flights {
-		demands[f.member] = append(demands[f.member], headroom*f.lasting.Mean)
+		demands[f.member] = append(demands[f.member], headroom*f.proven())
 	}
 	var members []float64
 	for member := range w.loads.All() {

@@ -18,9 +18,6 @@ func (w *Window) Trail(lag time.Duration) { w.lag = lag }
 // Trailing reports whether the delays are this broker's own backlog, and so say nothing of the cluster.
 func (w *Window) Trailing() bool { return w.lag > maxLag }
 
-// Queued reports whether new events wait for execution or gathering.
-func (w *Window) Queued(now time.Time) bool { return w.lag > MaxQueueing || w.Delayed(now) }
-
 // heldBack halves a grant for each MaxQueueing of further lag. It must be steep, since grants allow for several of a relay's trips.
 func (w *Window) heldBack(grant int64) int64 {
 	return int64(float64(grant) * math.Exp2(-max(w.lag-maxLag, 0).Seconds()/MaxQueueing.Seconds()))

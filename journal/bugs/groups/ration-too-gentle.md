@@ -1,13 +1,13 @@
-# After a pause on busy servers, a ration does not get the group level
+# After a pause on busy servers, a ration did not get the group level
 
 **How it showed.** Four brokers on two cores carried 33,000 events/s, and their workers were paused for 20 s. A minute later the group got 13,000 to 19,000 a second and was 22 to 50 s behind, in five runs of six.
 
-**Cause.** A ration leaves appends at least half of what the group commits. The backlog then outlasts the spools, each late event costs more, and commits and the ration fall together.
+**Cause.** A ration left appends at least half of what the group committed. The backlog then outlasted the spools, each late event cost more, and commits and the ration fell together.
 
-**Why it is open.** With a ration that can fall to an eighth (`mostGain` in `Flow.due` alone), the group was level after 30 to 45 s, in three runs of three. That change has not been through all of the simulator's tests.
+**Fix.** The ration is now [a window on the backlog](../../decisions/window-on-the-backlog.md), which can leave appends as little as an eighth of what is handled.
 
-**Test.** `TestADeepBacklogGetsNearlyAllOfTheServersUntilItIsGone` is marked.
+**Test.** `TestADeepBacklogGetsNearlyAllOfTheServersUntilItIsGone`.
 
-**Cost of that change.** Appends fell to 3,000 a second meanwhile, against 4,000 to 7,000. [The decision](../../decisions/short-of-processors.md) has the figures, and one simulated seed that got worse.
+**Cost.** Appends fall to about 3,000 a second while the backlog is deep, against 4,000 to 7,000.
 
 **Found by** a model that wrote none of the code, as a decay of delivery in the seventh release.

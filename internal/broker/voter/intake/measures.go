@@ -21,7 +21,7 @@ var (
 func (in *Intake) showControls() {
 	m, now := in.cfg.Loop.Measures(), in.cfg.Loop.Now()
 	m.Show(windowGauge, in.relays.window.Share())
-	m.Show(rationGauge, in.rationer.bytes())
+	m.Show(rationGauge, in.rationer.limit())
 	m.Show(delayedGauge, measure.Flag(in.Delayed()))
 	m.Show(pullsGauge, float64(len(in.puller.pulls)))
 	var pastWindow, pastShare bool

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,12 +13,8 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
-// A review goes by the figures of so many seconds. Workers commit at common instants, so they must span commitsPerSpan of those.
-const minSpan, maxSpan, commitsPerSpan = 2, 6, 4
-
-// A lane is late after a second, beside the wait for its commit. To begin a ration it must be deepBy seconds later still, since a rush
-// or an outage makes most lanes late for a moment, and is soonest over with no ration.
-const deepBy = 2
+// A review goes by the figures of so many seconds, and of more if that would not span a commit of each lane.
+const minSpan, maxSpan = 2, 12
 
 // History that has been sought in vain at so many reviews is taken for lost.
 const lostAfter = 15
@@ -25,12 +22,18 @@ const lostAfter = 15
 // rationer finds in executed blocks what credit.Ration goes by.
 type rationer struct {
 	credit.Ration
-	cfg        *Config
-	height     uint64
-	total      progress   // so far
-	marks      []progress // at the latest figures, oldest first
-	lacked     int        // reviews in a row
-	eventBytes float64    // on average
+	cfg           *Config
+	height        uint64
+	events, bytes int                 // appended so far
+	committedAt   map[groupLane]int64 // of the lanes that lately were
+	marks         []progress          // at the latest figures, oldest first
+	lacked        int                 // reviews in a row
+	eventBytes    float64             // on average
+}
+
+type groupLane struct {
+	group string
+	lane  lane.ID
 }
 
 // progress is how far appends and groups had come at some time.
@@ -39,32 +42,56 @@ type progress struct {
 	events, bytes int
 	lanes         *state.LaneView
 	commits       []group.Commits
+	// knownAt dates each of their offsets by its commit. One that is over an interval old still held an interval ago.
+	knownAt [][]int64
 }
 
-// bytes returns how many may be appended in a second, or 0 if there is no limit.
-func (r *rationer) bytes() float64 { return r.Events() * r.eventBytes }
+// limit returns the bytes that may be appended in a second, or 0 if there is no limit.
+func (r *rationer) limit() float64 { return r.Events() * r.eventBytes }
 
-func (r *rationer) executed(ex *state.Executed, window *credit.Window) {
-	now := &r.total
-	if ex.Height != r.height+1 { // what a jump passed over was not counted
-		r.marks = nil
+func (r *rationer) executed(ex *state.Executed, trailing bool) {
+	if ex.Height != r.height+1 || r.committedAt == nil { // what a jump passed over was not counted
+		r.marks, r.committedAt = nil, map[groupLane]int64{}
 	}
 	r.height = ex.Height
-	now.events += batch.EventCount(ex.Bundles)
+	r.events += batch.EventCount(ex.Bundles)
 	for _, b := range ex.Bundles {
-		now.bytes += b.Size()
+		r.bytes += b.Size()
 	}
-	if ex.Figures == nil {
+	for _, record := range ex.Records {
+		if record.Kind == wire.GroupRecord_COMMIT {
+			r.committedAt[groupLane{record.Group, lane.ID{Topic: wire.TopicID(record.Topic), Number: record.Lane}}] = ex.Steady
+		}
+	}
+	if ex.Figures != nil {
+		r.marks = append(r.marks[max(len(r.marks)-maxSpan, 0):], r.mark(ex))
+		r.review(ex, trailing)
+	}
+}
+
+func (r *rationer) mark(ex *state.Executed) progress {
+	p := progress{time: ex.Steady, events: r.events, bytes: r.bytes, lanes: ex.Lanes, commits: ex.Figures.Commits}
+	for _, c := range p.commits {
+		times := make([]int64, len(c.From))
+		for number := range times {
+			times[number] = max(r.committedAt[groupLane{c.Group, lane.ID{Topic: c.Topic, Number: uint32(number)}}], p.time-int64(c.Interval))
+		}
+		p.knownAt = append(p.knownAt, times)
+	}
+	maps.DeleteFunc(r.committedAt, func(_ groupLane, at int64) bool { return p.time-at > int64(maxSpan*time.Second) })
+	return p
+}
+
+func (r *rationer) review(ex *state.Executed, trailing bool) {
+	now, span := &r.marks[len(r.marks)-1], minSpan
+	for _, c := range now.commits {
+		span = min(max(span, int((c.Interval*3/2+time.Second-1)/time.Second)), maxSpan)
+	}
+	if len(r.marks) <= span {
 		return
 	}
-	now.time, now.lanes, now.commits = ex.Figures.Time, ex.Lanes, ex.Figures.Commits
-	r.marks = append(r.marks[max(len(r.marks)-maxSpan, 0):], *now)
-	span, lateAfter := reviewSpans(now.commits, r.Events() > 0)
-	if len(r.marks) <= max(span, lateAfter) {
-		return
-	}
-	then, lately := r.marks[len(r.marks)-1-span], r.marks[len(r.marks)-1-lateAfter].lanes
-	seconds, events := max(time.Duration(now.time-then.time), time.Second).Seconds(), float64(now.events-then.events)
+	then := &r.marks[len(r.marks)-1-span]
+	events := float64(now.events - then.events)
 	if events > 0 {
 		r.eventBytes = float64(now.bytes-then.bytes) / events
 	}
@@ -73,49 +100,42 @@ func (r *rationer) executed(ex *state.Executed, window *credit.Window) {
 		r.lacked = 0
 	}
 	seat, seated := ex.Cluster.SeatOf(r.cfg.Self)
-	supply := &credit.Supply{Appended: events / seconds, Queued: window.Queued(r.cfg.Loop.Now())}
-	now.sumUp(supply, &then, lately, seconds, func(short []wire.Seat) bool {
-		return seated && r.lacked < lostAfter && (window.Trailing() || slices.Contains(short, seat))
+	supplies := now.supplies(then, func(short []wire.Seat) bool {
+		// Brokers that are short are late with this too, so the others speak for over f of them.
+		return seated && r.lacked < lostAfter && (len(short) > ex.Cluster.Faulty() || trailing && len(short) > 0 || slices.Contains(short, seat))
 	})
-	r.Review(supply, ex.Cluster.Faulty())
+	r.Review(events/secondsBetween(then.time, now.time), supplies, ex.Cluster.Faulty())
 }
 
-// reviewSpans returns the seconds that a review goes by, and those after which a lane is late.
-func reviewSpans(commits []group.Commits, rationed bool) (span, lateAfter int) {
-	var interval time.Duration
-	for _, c := range commits {
-		interval = max(interval, c.Interval)
-	}
-	if lateAfter = 1 + int(interval/time.Second); !rationed {
-		lateAfter += deepBy
-	}
-	return min(max(int((commitsPerSpan*interval).Round(time.Second)/time.Second), minSpan), maxSpan), min(lateAfter, maxSpan)
+func secondsBetween(from, to int64) float64 {
+	return max(time.Duration(to-from), time.Second/2).Seconds()
 }
 
-// sumUp adds the groups' lanes to a supply. One is late if it has yet to be committed as far as it had lately come,
-// and this broker is among the causes.
-func (p *progress) sumUp(supply *credit.Supply, then *progress, lately *state.LaneView, seconds float64, causes func(short []wire.Seat) bool) {
-	counted := lane.Table[bool]{} // since a lane is appended to once, however many groups wait for it
-	for _, c := range p.commits {
-		i := slices.IndexFunc(then.commits, func(was group.Commits) bool { return was.Group == c.Group && was.Topic == c.Topic })
-		if i < 0 || c.Idle || then.commits[i].Idle {
+// supplies sums up each group that had workers throughout.
+func (p *progress) supplies(then *progress, keptWaiting func(short []wire.Seat) bool) (supplies []*credit.Supply) {
+	seconds := secondsBetween(then.time, p.time)
+	for i, c := range p.commits {
+		j := slices.IndexFunc(then.commits, func(was group.Commits) bool { return was.Group == c.Group && was.Topic == c.Topic })
+		if j < 0 || c.Idle || then.commits[j].Idle {
 			continue
 		}
-		before, caused := then.commits[i].From, causes(c.Short)
-		for number, from := range c.From[:min(len(c.From), len(before))] {
-			id := lane.ID{Topic: c.Topic, Number: uint32(number)}
-			end := p.lanes.End(id)
-			if from > end {
-				continue // it is finished
+		if len(supplies) == 0 || supplies[len(supplies)-1].Group != c.Group { // its topics come together
+			supplies = append(supplies, &credit.Supply{Group: c.Group, KeptWaiting: keptWaiting(c.Short)})
+		}
+		for _, served := range c.Served {
+			number, before := served.Number, then.commits[j].From
+			if int(number) >= len(before) {
+				continue
 			}
-			appended, committed := float64(end-min(then.lanes.End(id), end))/seconds, float64(from-min(before[number], from))/seconds
-			backlog := max(float64(end-from)-appended*c.Interval.Seconds(), 0)
-			supply.All.Add(appended, committed, backlog)
-			if member, served := c.Served[id.Number]; served && caused && from < lately.End(id) && !counted.Get(id) {
-				counted.Set(id, true)
-				supply.Late = append(supply.Late, make([]credit.Flow, max(int(member)+1-len(supply.Late), 0))...)
-				supply.Late[member].Add(appended, committed, backlog)
-			}
+			id := lane.ID{Topic: c.Topic, Number: number}
+			end, from, at := p.lanes.End(id), c.From[number], p.knownAt[i][number]
+			// Workers commit at common instants, so a lane is taken to have kept its pace since its last.
+			handled := float64(from-min(before[number], from)) / secondsBetween(then.knownAt[j][number], at)
+			backlog := float64(end-min(from, end)) - handled*time.Duration(p.time-at).Seconds()
+			supplies[len(supplies)-1].Add(served.Member, credit.Flow{
+				Appended: float64(end-min(then.lanes.End(id), end)) / seconds, Handled: handled, Backlog: backlog / seconds,
+			})
 		}
 	}
+	return supplies
 }

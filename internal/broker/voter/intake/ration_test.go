@@ -1,0 +1,70 @@
+package intake
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// rationsBeside returns member 0's ration at each second of a load of 160 events a second, of which
+// a group handles 120 if it is offered them. Its workers all commit at once, every 1.25 s.
+func rationsBeside(short []wire.Seat) (rations []float64) {
+	const lanes, step, stepsPerCommit, offered, capacity = 4, time.Second / 4, 5, 10.0, 7.5 // for a lane, in a step
+	log, r := statetest.New(identitytest.New(lanes, 0)), &rationer{cfg: &Config{}}
+	commits := group.Commits{Group: "g", Topic: identitytest.TopicID, Interval: stepsPerCommit * step, Short: short}
+	for number := range uint32(lanes) {
+		commits.Served = append(commits.Served, group.ServedLane{Number: number, Member: wire.MemberID(number)})
+	}
+	var allowed, handled float64
+	var end, committed uint64
+	for i := 1; i <= 160; i++ {
+		if ration := r.Events() * step.Seconds() / lanes; ration > 0 {
+			allowed += min(ration, offered)
+		} else {
+			allowed += offered
+		}
+		var events []lane.Fields
+		for ; end < uint64(allowed); end++ {
+			for number := range uint32(lanes) {
+				events = append(events, statetest.Event(number, "x"))
+			}
+		}
+		o := *log.Append(events...)
+		o.Height, o.Steady, o.Figures = uint64(i), int64(i)*int64(step), nil
+		if handled = min(handled+capacity, float64(end)); i%stepsPerCommit == 0 {
+			committed = uint64(handled)
+			for number := range uint32(lanes) {
+				o.Records = append(o.Records, &wire.GroupRecord{Group: "g", Topic: uint32(identitytest.TopicID), Lane: number})
+			}
+		}
+		if o.Steady%int64(time.Second) == 0 {
+			commits.From = slices.Repeat([]uint64{committed}, lanes)
+			o.Figures = &state.Figures{Time: o.Steady, Commits: []group.Commits{commits}}
+		}
+		if r.executed(&state.Executed{Outcome: &o}, false); o.Figures != nil {
+			rations = append(rations, r.Events())
+		}
+	}
+	return rations
+}
+
+func TestARationSettlesAtWhatIsHandledThoughCommitsComeInBursts(t *testing.T) {
+	rations := rationsBeside([]wire.Seat{0})
+	if settled := rations[20:]; slices.Min(settled) < 114 || slices.Max(settled) > 126 {
+		t.Errorf("the rations were %.0f", rations)
+	}
+}
+
+// Those that are short are also the last to execute a block, and the slowest to get word to a relay.
+func TestAQuickBrokerStatesARationOnlyIfOverFOthersAreShort(t *testing.T) {
+	if one, two := slices.Max(rationsBeside([]wire.Seat{1})), slices.Max(rationsBeside([]wire.Seat{1, 2})); one > 0 || two == 0 {
+		t.Errorf("its ration was %.0f beside one, and %.0f beside two", one, two)
+	}
+}

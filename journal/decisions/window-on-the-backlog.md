@@ -1,0 +1,1 @@
+# The ration is a window on the backlog
