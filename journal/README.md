@@ -22,6 +22,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [delivery](decisions/delivery.md) | Consumers take turns by height, and a lane's owner comes first |
 | [choosing-sources](decisions/choosing-sources.md) | A consumer adds a spare source, and blames none |
 | [lagging-sources](decisions/lagging-sources.md) | A consumer takes the brokers that have the block, and drops those that lag |
+| [racing-sources](decisions/racing-sources.md) | A consumer with a backlog races its sources against brokers that may be quicker |
 | [one-machine](decisions/one-machine.md) | One machine is short of processors at any quicker pace |
 | [three-hundred-machines](decisions/three-hundred-machines.md) | The full load needs the bytes off the voter's link |
 | [stores](decisions/stores.md) | A voter accounts for bundles that its stores keep |

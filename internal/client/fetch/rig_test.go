@@ -76,12 +76,14 @@ type rig struct {
 
 type broker struct {
 	dawdle      time.Duration
+	starves     bool                   // it takes no more credit for lane 0
 	delayed     bool                   // its new events are held up
 	misstate    func(*wire.FeedStatus) // if set, it changes each status
 	misvouches  bool                   // it signs vouchers badly
 	unvouching  bool                   // it sends none
 	understated uint64                 // if set, the height that each frame names
 	sendBuffer  int                    // of its kernel, beyond the simulated host's own
+	conns       []transport.Conn       // that its feed has served
 	rig         *rig
 	process     *simhost.Process
 	trust       *identity.Trust
@@ -132,7 +134,7 @@ func (r *rig) startBroker(id wire.Seat) *broker {
 			Lies: []string{lie}, Active: func() bool { return r.lying }, Tally: &r.tally,
 		})
 	}
-	network = dawdling{network, &b.dawdle}
+	network = dawdling{network, &b.dawdle, &b.starves}
 	network = misstating{network, b}
 	b.process = p
 	b.feed = feed.New(feed.Config{
@@ -233,7 +235,10 @@ type misstatingConn struct {
 }
 
 func (n misstating) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
-	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler { return open(&misstatingConn{c, n.broker}) })
+	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler {
+		n.broker.conns = append(n.broker.conns, c)
+		return open(&misstatingConn{c, n.broker})
+	})
 }
 
 func (c *misstatingConn) Queued() int { return max(c.Conn.Queued()-c.broker.sendBuffer, 0) }
