@@ -78,7 +78,7 @@ func (k Keeper) holding(id lane.ID) spoollink.Holding {
 			h.Ranges = h.With(lane.Range{From: g.From, To: g.To})
 		}
 		for _, s := range w.owners {
-			if s.isSweptFor() {
+			if s.awaitsOld() && !s.readsAlone() {
 				h.Owners, s.hole.surveyed = append(h.Owners, s.next), true
 			}
 		}
@@ -91,7 +91,7 @@ func (f *Feed) sentBelow(id lane.ID) (offset uint64) {
 	if w := f.watchers.Get(id); w != nil {
 		found := false
 		for _, s := range w.owners {
-			if s.isSweptFor() && (!found || s.next < offset) {
+			if s.awaitsOld() && (!found || s.next < offset) {
 				offset, found = s.next, true
 			}
 		}

@@ -78,7 +78,11 @@ func (s *subscription) readSpooled() {
 		default:
 			f.cfg.Siblings.Look(f.cfg.Loop, stamp, ask, func(p spool.Piece) {
 				p.Next, s.hole.found = min(p.Next, own.Next), f.cfg.Loop.Now()
-				end(p, &f.late.borrowed)
+				if p.Next != ask.From && s.portion.needed && f.spool.Held(s.lane).Next(ask.From) == ask.From {
+					s.finishRead(nil, nil) // the sweep has brought it meanwhile
+				} else {
+					end(p, &f.late.borrowed)
+				}
 			})
 		}
 	})
@@ -112,24 +116,29 @@ func (f *Feed) reviewLone() {
 	}
 }
 
-// isSweptFor reports whether the sweep is told of the subscription.
-func (s *subscription) isSweptFor() bool {
-	return s.behind() && !s.hole.lone && s.consumer.feed.spool.Needs(s.lane, s.next) && s.needed()
+// awaitsOld reports whether it is an owner that a voted group has yet to get old events from.
+func (s *subscription) awaitsOld() bool {
+	return s.behind() && s.consumer.feed.spool.Needs(s.lane, s.next) && s.needed()
+}
+
+// readsAlone reports whether it fills its holes by itself. The sweep is then not told of it, or its events would be fetched twice.
+// An owner that is near its lane's end does not begin to wait, since one read of its own is sooner done.
+func (s *subscription) readsAlone() bool {
+	f := s.consumer.feed
+	return s.hole.lone || float64(f.cfg.Spool.Memory) < f.pace.appended.rate.Mean*sweepRound.Seconds() ||
+		!s.hole.awaited && !s.hole.surveyed && s.next+farEvents >= f.block.Lanes.End(s.lane)
 }
 
 // expectsSweep reports whether the sweep will bring its next event. After a start, that is likely until the first survey tells.
-// An owner that is near its lane's end does not begin to wait, since one read of its own is sooner done.
 func (s *subscription) expectsSweep() bool {
-	f := s.consumer.feed
-	switch {
-	case float64(f.cfg.Spool.Memory) < f.pace.appended.rate.Mean*sweepRound.Seconds():
-		return false
-	case !s.hole.awaited && s.next+farEvents >= f.block.Lanes.End(s.lane):
+	switch f := s.consumer.feed; {
+	case s.readsAlone():
 		return false
 	case f.cfg.Loop.Now().Before(f.firstSurveyBy):
-		return s.needed() && !s.hole.lone
+		return s.needed()
+	default:
+		return s.awaitsOld() && s.next < f.sweptBelow.Get(s.lane)
 	}
-	return s.isSweptFor() && s.next < f.sweptBelow.Get(s.lane)
 }
 
 func (s *subscription) awaitsSweep() bool {
