@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/voter/order/pace"
 	"github.com/tallyway/tallylog/internal/broker/voter/order/timing"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -42,11 +43,26 @@ func (o *Order) considerHeir() {
 			rows = append(rows, p.link.distances)
 		}
 	}
-	if best, found := timing.Heir(cluster, term, rows, func(id wire.Seat) time.Duration { return o.latenessOf(o.peers[id]) }); found {
+	// A crowded host slows a leader too, which a broker's lateness leaves out.
+	lag := func(id wire.Seat) time.Duration {
+		if id == o.self {
+			return pace.Claimed(o.lag.Mean())
+		}
+		return pace.Claimed(o.peers[id].link.timerLag())
+	}
+	if best, found := timing.Heir(cluster, term, rows, lag); found {
 		o.cfg.Log.Info("resigning to a leader that is better placed", "heir", cluster.Roster().Leader(best))
 		o.succession.MakeWay(best, nextTurn(cluster, term))
 		o.resignTo(best)
 	}
+}
+
+// timerLag is how late the peer says that its timers are, whatever the cause. The link may be nil.
+func (l *link) timerLag() time.Duration {
+	if l == nil {
+		return 0
+	}
+	return max(pace.Claimed(l.lateness), l.lag) // a broker of an earlier release says only the first
 }
 
 // lagsAfter lists the other voters in the order in which they lead after one.
@@ -57,7 +73,7 @@ func (o *Order) lagsAfter(seat wire.Seat) (lags timing.Lags) {
 		case p.id == o.self:
 			lags = append(lags, o.lag.Mean())
 		case o.isVoting(p) && !o.isLate(p):
-			lags = append(lags, max(o.latenessOf(p), p.link.lag)) // a broker of an earlier release says only the first
+			lags = append(lags, p.link.timerLag())
 		default:
 			lags = append(lags, timing.Unfit)
 		}
