@@ -211,6 +211,9 @@ func exportGivenUp(ctx context.Context, history *salvage.History, reader *privat
 		note("Left out: %s", doubt)
 	}
 	note("Exported %s that a recovery left out. Nothing proves who sent them, or that they were acknowledged, and any that was sent twice may be in the log too.", english.Plural(events, "event", ""))
+	if history.Resent > 0 {
+		note("Passed over %s of any topic, since the log has another copy of the same send.", english.Plural(history.Resent, "event", ""))
+	}
 	if unopened > 0 {
 		note("%d of them could not be opened. A private topic takes the --profile of one of its readers, and nothing opens what was encrypted or compressed under a vote that no folder has.", unopened)
 	}

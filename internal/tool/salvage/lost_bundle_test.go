@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
@@ -409,5 +411,34 @@ func TestNoKeptBundleIsSetAsideOnceItsChapterHasExpired(t *testing.T) {
 				t.Errorf("these were set aside: %.8q", got)
 			}
 		})
+	}
+}
+
+// The cluster stops with one send on its disks and unordered. Its producer runs on, and sends it again in the new era.
+func TestASendThatItsProducerRepeatsAfterARecoveryIsNotExportedAsGivenUp(t *testing.T) {
+	t.Parallel()
+	s := start(t, uint32(identity.NewestRules))
+	p := s.open()
+	s.RunFor(time.Second)
+	s.Nodes[1].Kill()
+	s.Nodes[2].Kill()
+	s.values = []string{"under way"}
+	if _, _, err := p.Add(nil, []lane.Fields{{Lane: firstLane, Value: []byte(s.values[0])}}); err != nil {
+		t.Fatal(err)
+	}
+	s.RunFor(10 * time.Second)
+	s.stop()
+	s.recoverFromLast()
+	s.RunFor(10 * time.Second)
+	s.Reopen()
+	s.RunFor(2 * time.Minute)
+	s.stop()
+	s.expectAll(s.disk(3))
+	names, _ := s.disk(3).Mount().List()
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "given-up-") }) {
+		t.Fatal("its first copy was not set aside")
+	}
+	if got := s.setAside(s.disk(3)); len(got) > 0 {
+		t.Errorf("these are exported as given up: %q", got)
 	}
 }

@@ -30,6 +30,8 @@ type History struct {
 	// Cluster is the configuration after Height, the last block that could be proved and executed.
 	Cluster *identity.Cluster
 	Height  uint64
+	// Resent counts the events that GivenUp has passed over.
+	Resent int
 
 	doubts        []string
 	gaps          []string // in lanes
@@ -39,6 +41,7 @@ type History struct {
 	genesis  *identity.Cluster
 	known    *identity.Cluster // the latest keys and roster
 	ordering *control.State
+	machine  *state.Machine
 	loaded   [math.MaxUint8 + 1]*packed.Dictionary
 	folders  []*datadir.View // of brokers
 	stores   []*datadir.View
@@ -75,7 +78,7 @@ func Open(filed *identity.Chain, doubts control.Recoveries, folders []*datadir.V
 	h.base, h.Cluster, h.Height = machine.Lanes(), ordering.Cluster(), ordering.Height()
 	h.witnesses = slices.DeleteFunc(witnessesOf(ordering, checkpoints), func(f *datadir.View) bool { return !h.known.Votes(f.Label.Member) })
 	h.replay(machine, ordering, topic)
-	h.ordering = ordering
+	h.ordering, h.machine = ordering, machine
 	h.doubtLostVotes()
 	for _, f := range h.folders {
 		h.doubtFolder(f)
@@ -178,7 +181,7 @@ func (h *History) nameOf(f *datadir.View) string {
 }
 
 // GivenUp calls each once for every batch in the bundles that brokers set aside after a recovery. Nothing proves
-// that such a batch was permitted or ordered, or that its producer did not send it again.
+// that such a batch was permitted or ordered. It passes over those that the same session is known to have sent again.
 func (h *History) GivenUp(each func(*batch.Batch) error) error {
 	holders := map[string][]*datadir.View{}
 	h.pasts = map[proof.Hash]*History{}
@@ -202,7 +205,9 @@ func (h *History) GivenUp(each func(*batch.Batch) error) error {
 			}
 			for i := range bundle.Batches {
 				if b := &bundle.Batches[i]; !seen[b.Hash] {
-					if seen[b.Hash], err = true, each(b); err != nil {
+					if seen[b.Hash] = true; h.machine.Settled(b) {
+						h.Resent += len(b.Events)
+					} else if err := each(b); err != nil {
 						return err
 					}
 				}
