@@ -41,14 +41,21 @@ func TestEventsOutliveEveryCopyOfTheirChaptersIndex(t *testing.T) {
 	l.expectOther(want)
 }
 
-func TestABundleOutlivesTheSameFlippedBitInEveryCopy(t *testing.T) {
+func TestABundleOutlivesTheSameFlippedBitInEveryCopy(t *testing.T) { flipAlike(t, 0b100) }
+
+func TestABundleOutlivesTheSameTwoFlippedBitsInEveryCopy(t *testing.T) {
+	known.Bug(t)
+	flipAlike(t, 0b101)
+}
+
+func flipAlike(t *testing.T, bits byte) {
 	l, want := withNewestFrame(t)
 	for id, n := range l.Nodes {
 		n.Kill()
 		for _, value := range []string{want[1], want[3]} { // in a chapter, and in none yet
 			name := n.Machine.Disk.Find([]byte(value))
 			data, _ := disk.ReadFile(n.Machine.Disk.Mount(), name)
-			data[bytes.Index(data, []byte(value))] ^= 4
+			data[bytes.Index(data, []byte(value))] ^= bits
 			if err := disk.WriteFile(n.Machine.Disk.Mount(), name, data); err != nil {
 				t.Fatal(err)
 			}

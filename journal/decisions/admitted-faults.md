@@ -21,7 +21,7 @@ Each part is **fixed**, **open** or **argued**. An open one has a marked test an
 | 6 | A lying leader dates an eager bundle a second early | Open | `TestALyingLeaderCannotDateAnEagerBundleEarly`. Followers could refuse a date from before they had the bundle, but a relay that sends to them late would then frame an honest leader. It takes a date that the relay signs, which is a new format. Not built |
 | 6 | Over f slow or lying clocks hold dates back | Argued | Brokers hear the same if those clocks are right and the others fast, where to follow the others would date events late |
 | 7 | A group's topics start at different moments, by a count or at the oldest events | Argued | That start names each lane's offset. Any one moment adds events that were not asked for, or skips some that were, and retention may have removed those that it would add. `--since` and the end are of one moment |
-| 7 | A Kafka consumer breaks the order across topics | Argued | A client regroups what it has fetched by partition, and tells the gateway nothing of the order in which its program got that. A commit need never come, so the gateway cannot wait for one between two events |
+| 7 | A Kafka consumer breaks the order across topics | Open | `TestAKafkaConsumerGetsALanesTopicsInTheOrderOfTheirBlocks`. [Two fixes](kafka-several-topics.md#the-order-across-topics) kept the order, and starved ordinary programs |
 | 8 | Kafka records double or change places under a new id, from over five batches back, or with no numbers | Argued | The resend has the same bytes as a second, equal payment. Digests of all records could refuse both, but never store just the second. With `acks=0` the client has reported success before any gateway has read it |
 | 9 | A Kafka consumer that commits without fetching, or kafka-go's reader, passes events | Argued | [A fetch names no consumer](../bugs/kafka/shared-client-id.md), and the reader's jump is the request of one that seeks on purpose |
 | 9 | A high watermark is a second old, and a ledger's epoch can be later than the program's | Not tried | The ledger [could name a range of epochs](../bugs/kafka/kafka-commit-in-other-epoch.md). Neither has a marked test |
@@ -64,13 +64,19 @@ That changes certificates, publications, envelopes, archives and proofs together
 
 ## Arguments that fell
 
-These are open bugs, whatever the table says, and no fix has been tried. The model that attacked the other arguments could not break them.
+A model that attacked the arguments broke six, and could not break the others. Two of the six are now fixed: a bucket's replicas, and kept events in an export. These four are open bugs, whatever the table says, and each has a marked test.
 
-| # | Fault | What could be done |
-|---|---|---|
-| 1 | A pod that is rolled back forks the log | A counter in its orchestrator. To roll that back too is a wider fault |
-| 2 | Two bits are damaged alike in every copy | Parity mends any bounded damage |
-| 7 | A Kafka consumer breaks the order across topics | The gateway could wait for a commit at each change of topic, since a consumer that never commits loses its lane anyway |
-| | An expired reader opens later events | Brokers could give shares of a key only to certificates that are still valid, so a renewal need not hand over a secret |
+**A Kafka consumer breaks the order across topics.** The gateway could wait for a commit at each change of topic. That [was built, and lost](kafka-several-topics.md#the-order-across-topics).
 
-The first two keep their tests, which are marked as bugs again. The next three have no test.
+**An expired reader opens later events.** Brokers could give shares of a key only to certificates that are still valid, so a renewal need not hand over a secret. This was worked out on paper, and not built.
+
+- A writer would split a second secret among the brokers, so that f+1 shares give it. Every event carries its envelope, so each would grow by at least 16 bytes for each voter, beside the present 104.
+- A reader would ask f+1 brokers for each producer's session. Archives and `recover export` are read with no broker, often because those are lost. So each event must also open with a key that the member keeps offline.
+- Today that is the very key that a certificate without limits is given. So it takes a new kind of key, a new envelope, and every reader's certificate issued again.
+
+**Two bits are damaged alike in every copy.** Parity mends any bounded damage. `TestABundleOutlivesTheSameTwoFlippedBitsInEveryCopy` is marked. Neither of two ways was built.
+
+- The present checksum could propose pairs of bits for the bundle's hash to judge. A bundle of 64 KiB has about 32 that fit, and one of 1 MiB has 8,192, each to be hashed whole. That moves the bound from one bit to two.
+- Copies are damaged alike when all come from one damaged backup, and disks lose whole sectors. That takes 4 KiB of parity at least, which is several times a quiet relay's bundle. So it must be kept for each segment, written behind the log, and carried through compaction, extracts and backups. That is a new format.
+
+**A pod that is rolled back forks the log.** A counter in its orchestrator would show that, and to roll that back too is a wider fault. It was not built. Written before each vote, it puts the orchestrator's own agreement into every block, and makes its outage a fault of the broker. Raised once a second beside the votes, it would cost nothing, and miss only a snapshot from a run's last second. Either takes a client of the orchestrator, a right to write there and a new setting.

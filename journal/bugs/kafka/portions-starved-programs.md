@@ -26,7 +26,37 @@ An independent tester (a model) found both, in [fixes](../../decisions/kafka-ord
 
 **Test.** `TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord` has these cases. The portion that it replaces failed six of its first seven.
 
-**Cost.** A listener that pays for each record has polls of 4 s, where it had 1 s, so its handoffs take longer. A program with slow polls takes up to a minute to reach large answers after it joins. One that pays for each lane, and needs 4 to 5 s for them all, is still held to fewer lanes with one record each. One that naps for 10 s between polls is cut to one record, and its answers then double at every second poll.
+**Cost.** A listener that pays for each record has polls of 4 s, where it had 1 s, so its handoffs take longer.
+
+## Slow lanes and long naps
+
+**How it showed.** The same testers found two programs that still got a trickle. One pays for each lane, and needs 4 to 5 s for them all. The other naps for 10 s between polls.
+
+**The cause.** While each lane gets one record, a cost for each lane looks like one for each record, so the first stopped at 28 records in 28 lanes. The second's answers only doubled at every second poll, from the least size, even once its time was known to be fixed.
+
+**The fix** has two rules.
+
+- A portion that can grow no more tries the same records in a quarter of the lanes (`consumer/depth.go`). That cannot lengthen a poll. If the pace rises by half, the depth stays, and otherwise it goes back for a minute.
+- Where most of a poll's time is surely fixed, the portion may grow fourfold from the larger of its two sizes. If that time is over the group's patience, no portion could save the consumer's lanes, so its records may take half as long again.
+
+These are from Java's client on three shared cores, with one run each.
+
+| Program | Last release | Before | Now |
+|---|---|---|---|
+| 140 ms for each of 32 lanes: lag after 45 s at 100 a second | 751 | 4,019 | 965 |
+| 4.5 s a poll: lag after 45 s at 50 a second | 651 | 1,922 | 1,048 |
+| Polls of 3 s and naps of 10 s: committed, of 2,000 | 1,542 of 2,100 | 74 | 1,467 |
+| Polls of 100 ms and naps of 10 s: committed, of 2,600 | 1,659 of 2,100 | 56 | 1,580 |
+| 200 ms for each of 16 lanes: lag | Not run | 3,436 | 1,057 |
+| 2.5 s, from a first poll of one record: lag | 582 | 1,006 | 543 |
+
+**A wrong first try** trusted the line through two sizes. A listener at 30 ms a record, whose database hung for four polls, then looked like a napper, and got a poll of 36 s. So a time is surely fixed only up to the quickest poll that the consumer has ever had. The same case showed that the earlier doubling went on after such a hang, to a poll of 10 s. A larger answer that is clearly quicker now voids the line, and the longest is 5.2 s.
+
+**Tests.** `TestAProgramWhoseLanesTakeNearlyTheStallAgeGetsLargeAnswers` has lost its mark. Three of the four new cases of `TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord` failed before, and the fourth holds a dear listener to its aim through the trials of depth.
+
+**Listeners.** Java's defaults at 100 records a second repeated nothing. With 30 ms a record and a burst of 3,000 beside three quick members, seven runs repeated 0 to 297 records, and three runs of the build before repeated 0 to 132. A trace of three of the seven showed that neither new rule had acted, and that no mean poll took 2 s. The repeats came with lanes that were taken at the end of [a stall's notice](../../decisions/notice.md#what-remains).
+
+**Cost.** A program with slow polls still needs four to ten of them to reach large answers. A listener with more lanes than it can handle records in 4 s gets three quarters fewer lanes in two polls of each minute. One whose first polls all hang for over the stall age is taken for a napper, and gets one or two large answers.
 
 ## Waiting for bytes
 

@@ -24,4 +24,14 @@ Nothing was lost, but an operator who appended the export again would have doubl
 
 **Cost.** An opening grows by a few bytes, and by eight for each carried bundle. A bundle of a closed stream that was never ordered is now freed, as it is with no recovery.
 
-**What an export can still share with the log.** A producer that leaves a slow relay sends its batch again through another, so a given-up bundle can hold a second copy of a kept batch. A program may also send an event again after the recovery. To leave those out would take the stores' folders and unexpired history, and was not tried. The manual has the operator compare an export with the senders' records.
+## Sends that were made twice
+
+**How it showed.** The model that fixed the above read it in the code. A producer that runs on through a recovery sends its unanswered batches again, and so does one that leaves a slow relay. The log then has the send, and its first copy is set aside. That takes no more than a recovery under load.
+
+**Fix.** The export has the state as of its last block. It passes over a batch whose session has used that sequence, and says how many events those had. A session that ended for lost history vouches for nothing, since its producer may have been told another outcome.
+
+**Test.** `TestASendThatItsProducerRepeatsAfterARecoveryIsNotExportedAsGivenUp` failed before.
+
+**Cost.** One look-up for each batch.
+
+**What no disk may show.** A program can send an event again in a new session, which looks like a second, equal payment. The state also forgets all but a member's latest ended sessions. In both cases the export lists the event, and says that it may be in the log, since to leave it out could hide the only copy.
