@@ -54,7 +54,7 @@ These are from Java's client on three shared cores, with one run each.
 
 **Tests.** `TestAProgramWhoseLanesTakeNearlyTheStallAgeGetsLargeAnswers` has lost its mark. Three of the four new cases of `TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord` failed before, and the fourth holds a dear listener to its aim through the trials of depth.
 
-**Listeners.** Java's defaults at 100 records a second repeated nothing. With 30 ms a record and a burst of 3,000 beside three quick members, seven runs repeated 0 to 297 records, and three runs of the build before repeated 0 to 132. A trace of three of the seven showed that neither new rule had acted, and that no mean poll took 2 s. The repeats came with lanes that were taken at the end of [a stall's notice](../../decisions/notice.md#what-remains).
+**Listeners.** Java's defaults at 100 records a second repeated nothing. With 30 ms a record and a burst of 3,000 beside three quick members, 10 of 13 runs repeated records, 297 at most, and so did 3 of 9 runs of the build before, 132 at most. Only three pairs ran side by side, and the machine's load varied. Three of the 13 were traced, the worst among them. Neither new rule had acted, and no mean poll took 2 s, so that gap has no known cause. The repeats came with lanes that were taken at the end of [a stall's notice](../../decisions/notice.md#what-remains).
 
 **Cost.** A program with slow polls still needs four to ten of them to reach large answers. A listener with more lanes than it can handle records in 4 s gets three quarters fewer lanes in two polls of each minute. One whose first polls all hang for over the stall age is taken for a napper, and gets one or two large answers.
 
