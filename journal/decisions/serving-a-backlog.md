@@ -14,10 +14,11 @@ At full size the wall is the stores' links. After a loss of power beside two lia
 |---|---|
 | A member gathers and sweeps a working group's late lane only for an owner that it serves. A group with no worker may come to any member, so all keep its lanes, as before | `sweep/survey.go` |
 | An owner that has just come reads for itself at once, while those that do so at a home have under a tenth of its part of the lanes. Below that share the sweep reads event by event too | `feed/late.go` |
+| The sweep is not told of an owner that reads for itself. Both used to fetch the same events for one near its lane's end, which cost a simulated worker three lanes | `feed/late.go` |
 | The others wait for the sweep, and the home asks for a survey. That comes within 5 ms and 20 µs for each late lane, where it took up to a second | `feed/late.go` |
 | While a working group is late, a store keeps its latest bundles in memory for as long as they fit in `spool_bytes`, up to 512 MiB. That is 7 s of the full load. So a new source needs no disk, which is what gathering everything had bought | `store/recent.go` |
 | What a voted group needs is not charged or paced, unless the group has a *rival*: other voted groups that are on time with an eighth as many events | `feed/backlog.go` |
-| The voter says who has a rival, by commits. A feed had guessed it from its subscriptions | `sweep/survey.go` |
+| The voter says who has a rival, by commits. A feed had guessed it from its subscriptions | `core/group/commits.go` |
 
 These went: the gain of 2 to 5, the shares of a group's last lanes, the leeway's second threshold, and the floor by a server's former load. A group with a rival, and an own group, still earn 0.25 to 2 times what is appended.
 
@@ -49,6 +50,23 @@ No run lost a lane. What still crosses in vain is what a source had gathered for
 In the first 4 s after an outage of 5 s, workers handled 3.4 and 2.5 s of load, against 3.1 and 2.0. The simulator shows only 0.5 s of the 2.5 s without delivery.
 
 `BenchmarkLastingOverload`, with the ration of that time, had backlogs of 2.4, 4.6 and 8.5 s, and producers were level after 13, 10 and 15 s. [Before,](short-of-processors.md#the-ration-or-debts-in-the-trailing-rule) those were 5.4, 3.5 and 3.6 s, and 16, 15 and 20 s.
+
+### Beside a group on time
+
+A feed slows a group that has a rival on purpose, and so owes it events. [The ration](window-on-the-backlog.md) then cut appends to an eighth until that group's whole backlog was gone, and the group on time waited for them. These are `BenchmarkLateGroup`'s first seed, for the group on time.
+
+| The ration goes by | p99 in ms, on links of 30 MiB/s; 22 | Share of its load handled |
+|---|---|---|
+| `501efc81`, with the earlier ration | 2,417; 4,257 | 0.84; 0.67 |
+| The late group's backlog | 5,594 | 0.55 |
+| **Only what that group handles** | 982; 3,443 | 0.99; 0.84 |
+| No group that has a rival | 420; 2,210 | 1.00; 0.99 |
+
+The last is the quickest, but under a lasting overload one of two groups would starve until the disks were full. Links of 22 MiB/s cannot carry both groups.
+
+### Reading from bundles
+
+Four brokers without stores, on four cores, drained 12 s of 14,000 events/s over 4,096 lanes through spools of 1 MiB. Finding and reading single events took 17% of their processor time for the whole run. Over half of that was `pread`, a fifth opening files and a sixth `fadvise`. Keeping files open could save about 3% of the whole, so nothing was changed. Stores avoid these reads by keeping bundles in memory, and a broker without stores does not.
 
 ## Costs
 

@@ -266,3 +266,13 @@ func TestTheSweepIsToldOnceOfOwnersThatWaitBeforeASurveyHasShownThem(t *testing.
 		t.Errorf("it was told %d times, and the owner read %d events itself", told, r.reads)
 	}
 }
+
+func TestTheSweepIsNotToldOfAnOwnerThatReadsItsLastEventsItself(t *testing.T) {
+	r := lateRig(t)
+	r.sweptBelow, r.readTime = 10, 100*ms
+	r.survey(0)
+	r.worker().subscribe(plenty, 0)
+	if owners := r.survey(0).Lanes[0].Owners; r.reads != 1 || len(owners) > 0 {
+		t.Errorf("after %d reads, it is told of owners at %v", r.reads, owners)
+	}
+}

@@ -63,6 +63,7 @@ func TestAReaderLeavesNoScrapsInTheSpool(t *testing.T) {
 
 func TestAnOwnGroupDoesNotSteerTheSweep(t *testing.T) {
 	r := lateRig(t)
+	r.append(100, make([]uint32, 2*farEvents)...) // or no owner would be swept for
 	r.log.Execute(nil, r.log.MakeOwn(1, "g"))
 	r.feed.cfg.Trust.Set(r.log.Execute(nil).Cluster)
 	credential, name := r.keys.Credential(1, identity.Worker), r.keys.Cluster.Member(1).Name+"/g"

@@ -2,8 +2,10 @@ package group
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -51,6 +53,43 @@ func (gs *Groups) Commits(env Env) (all []Commits) {
 		}
 	}
 	return all
+}
+
+// Ends is where every lane ended at some time.
+type Ends interface{ End(lane.ID) uint64 }
+
+// Late reports whether the group has yet to commit an event that a lane had some seconds before, or has no worker.
+func (c *Commits) Late(number uint32, before Ends) bool {
+	return c.Idle || c.From[number] < before.End(lane.ID{Topic: c.Topic, Number: number})
+}
+
+// Rivalled returns, in order, the groups whose backlogs must give way, because others are on time with over an eighth as
+// many events. It goes by voted groups' commits, so that no f members can make up a rival.
+func Rivalled(all []Commits, now, before Ends) (names []string) {
+	const rivalParts = 8
+	type flow struct{ all, onTime uint64 }
+	flows, onTime := map[string]flow{}, uint64(0)
+	for _, c := range all {
+		f := flows[c.Group]
+		for number, from := range c.From {
+			if from == math.MaxUint64 {
+				continue
+			}
+			id := lane.ID{Topic: c.Topic, Number: uint32(number)}
+			arrived := now.End(id) - min(before.End(id), now.End(id))
+			if f.all += arrived; !c.Late(id.Number, before) {
+				f.onTime, onTime = f.onTime+arrived, onTime+arrived
+			}
+		}
+		flows[c.Group] = f
+	}
+	for name, f := range flows {
+		if rivalParts*(onTime-f.onTime) > f.all {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 func shortBrokers(g *group, env Env) (seats []wire.Seat) {

@@ -48,7 +48,9 @@ type Supply struct {
 	Group string
 	// KeptWaiting says that servers are among the causes of its backlog. Otherwise no lane counts as late.
 	KeptWaiting bool
-	all, late   []Flow // by member
+	// Rivalled says that another group is on time. Appends are then held to what this one handles, and do not wait for its backlog.
+	Rivalled  bool
+	all, late []Flow // by member
 }
 
 // Add takes one of a member's lanes.
@@ -94,6 +96,9 @@ func (r *Ration) Review(appended float64, groups []*Supply, faulty int) {
 		}
 		carried += (1 - fading) * max(was-carried, 0)
 		backlog := trustedSum(s.all, faulty, func(f Flow) float64 { return max(f.Backlog, 0) })
+		if s.Rivalled {
+			backlog = min(backlog, target*carried)
+		}
 		due := max(
 			carried+(target*carried-backlog)/clearIn,
 			headroom*appended-trustedSum(s.late, faulty, func(f Flow) float64 { return headroom*f.Appended - f.Handled/mostGain }),

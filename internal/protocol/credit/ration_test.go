@@ -56,6 +56,18 @@ func TestOnlyAShortageThatOverFMembersShareBringsARationAbout(t *testing.T) {
 	}
 }
 
+func TestAGroupBesideOneOnTimeHoldsAppendsToWhatItHandlesAndNoLower(t *testing.T) {
+	var r Ration
+	late := alike("late", true, Flow{1000, 700, 1e8})
+	late.Rivalled = true
+	for range 20 {
+		r.Review(1000, []*Supply{late, alike("on time", false, Flow{1000, 1000, 0})}, 2)
+	}
+	if math.Abs(r.Events()-700) > 1 {
+		t.Errorf("the ration is %v", r.Events())
+	}
+}
+
 func TestFMembersThatStopCommittingDeepenARationOnlyAsTwoHonestOnesWould(t *testing.T) {
 	honest := Flow{100, 80, 200}
 	var beside, without Ration

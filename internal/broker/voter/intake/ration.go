@@ -129,14 +129,14 @@ func secondsBetween(from, to int64) float64 {
 
 // supplies sums up each group that had workers throughout.
 func (p *progress) supplies(then *progress, span int, keptWaiting func(name string) bool) (supplies []*credit.Supply) {
-	seconds := secondsBetween(then.time, p.time)
+	seconds, rivalled := secondsBetween(then.time, p.time), group.Rivalled(p.commits, p.lanes, then.lanes)
 	for i, c := range p.commits {
 		j := slices.IndexFunc(then.commits, func(was group.Commits) bool { return was.Group == c.Group && was.Topic == c.Topic })
 		if j < 0 || c.Idle || then.commits[j].Idle {
 			continue
 		}
 		if len(supplies) == 0 || supplies[len(supplies)-1].Group != c.Group { // its topics come together
-			supplies = append(supplies, &credit.Supply{Group: c.Group, KeptWaiting: keptWaiting(c.Group)})
+			supplies = append(supplies, &credit.Supply{Group: c.Group, KeptWaiting: keptWaiting(c.Group), Rivalled: slices.Contains(rivalled, c.Group)})
 		}
 		for _, served := range c.Served {
 			number, before := served.Number, then.commits[j].From
