@@ -15,6 +15,7 @@ At full size the wall is the stores' links. After a loss of power beside two lia
 | A member gathers and sweeps a working group's late lane only for an owner that it serves. A group with no worker may come to any member, so all keep its lanes, as before | `sweep/survey.go` |
 | An owner that has just come reads for itself at once, while those that do so at a home have under a tenth of its part of the lanes. Below that share the sweep reads event by event too | `feed/late.go` |
 | The sweep is not told of an owner that reads for itself. Both used to fetch the same events for one near its lane's end, which cost a simulated worker three lanes | `feed/late.go` |
+| A read of old events stops at those that are being gathered, which it used to fetch too. That was about a round trip's worth at each change of source | `home/asker.go` |
 | The others wait for the sweep, and the home asks for a survey. That comes within 5 ms and 20 µs for each late lane, where it took up to a second | `feed/late.go` |
 | While a working group is late, a store keeps its latest bundles in memory for as long as they fit in `spool_bytes`, up to 512 MiB. That is 7 s of the full load. So a new source needs no disk, which is what gathering everything had bought | `store/recent.go` |
 | What a voted group needs is not charged or paced, unless the group has a *rival*: other voted groups that are on time with an eighth as many events | `feed/backlog.go` |
@@ -45,11 +46,24 @@ The case is a simulated loss of power for 7 s beside two liars, two narrow store
 | **And no gain or leeway for a group with no rival** | 0.93, 0.90 | 21, 23 |
 | And nothing is gathered for an owner that is far behind, which reads all for itself | 0.89, 0.83 | 28, over 35 |
 
-No run lost a lane. What still crosses in vain is what a source had gathered for an owner that then left it. The last row avoids that, but its lanes wait a round trip to the voter and the siblings for each read, so it lost.
+No run lost a lane. What still crosses in vain is what a source had gathered for an owner that then left it. The last row avoids that, but its lanes wait a round trip to the voter and the siblings for each read, so it lost. `8ff9766b` has it on a later build.
 
 In the first 4 s after an outage of 5 s, workers handled 3.4 and 2.5 s of load, against 3.1 and 2.0. The simulator shows only 0.5 s of the 2.5 s without delivery.
 
 `BenchmarkLastingOverload`, with the ration of that time, had backlogs of 2.4, 4.6 and 8.5 s, and producers were level after 13, 10 and 15 s. [Before,](short-of-processors.md#the-ration-or-debts-in-the-trailing-rule) those were 5.4, 3.5 and 3.6 s, and 16, 15 and 20 s.
+
+### At full size
+
+These are single runs on 268 machines, of a build that also had that day's changes to the choice of sources, the ration and the homes. It lacked the two rules against fetching twice. The hosts lost 60 cores to other tenants, where they had lost 35.
+
+| | `501efc81` | That build |
+|---|---|---|
+| Sent to siblings for each byte sent to workers, in a backlog beside two liars. The floor is 0.83 | 1.37 | 1.02 |
+| The same with no liar, at 800,000 events/s | 1.06 | 1.00 |
+| From the first acknowledgement after a loss of power, until delivery passed the load | 2.5 s | 1.2 s |
+| Usual again after | 14.5 s | 17.2 s |
+
+The liars' stores no longer gathered or swept. **The goal of 10 s was still missed.** Two seconds after the restart, the ration held relays to 0.7 MB/s each, and delivery ran out of events.
 
 ### Beside a group on time
 
@@ -74,6 +88,7 @@ Four brokers without stores, on four cores, drained 12 s of 14,000 events/s over
 - A source that a worker turns to in a backlog of over 7 s reads that worker's lanes from its disks, event by event.
 - An own group that is late as a whole earns at most twice what is appended, where it could earn five times. It has replays and the leeway too.
 - A voted group that is on time with under an eighth of a late one's events shares the links with that one's drain.
+- **A source whose own link is full states no debt for the owners whose connections are congested,** since it cannot tell that from their not reading. It used to state one while they waited for their allowance. `ab09f043` tried blaming the link when workers of over f members are congested and new events are delayed. That was seldom so in the one case that was traced, and changed nothing.
 
 ## Tests that changed
 
@@ -83,3 +98,4 @@ Four brokers without stores, on four cores, drained 12 s of 14,000 events/s over
 | `TestOnlyAGroupThatIsLateBesideAnotherEarnsByTheDelayOfNewEvents` | Became `TestOnlyAGroupThatIsLateBesideARivalEarnsByTheDelayOfNewEvents` |
 | `TestTheLastLanesOfAGroupThatWasLateEarnWhatTheOthersNoLongerTakeButNotForEver`, `TestALateGroupKeepsItsRateWhenAppendsAreHeldBack` | Went with their rules. `TestAVotedGroupsBacklogGoesAsFastAsItCanBeHadUnlessItHasARival` asks for more, with nothing appended |
 | `TestAnOwnerWaitsForWhatTheSweepHasPromisedButNotForEver`, `TestAnOwnerThatIsFarBehindWaitsForTheFirstSurveyButNotForEver` | Their topic has nine lanes, so that no owner reads for itself |
+| `TestAnOwnGroupDoesNotSteerTheSweep` | Its lane is longer, since no owner near a lane's end is swept for |

@@ -107,7 +107,9 @@ func TestTheCacheIsBoundedInBytesAndAge(t *testing.T) {
 	}
 	r.RunFor(ms)
 	id := lane.ID{Topic: identitytest.TopicID}
-	if c := &r.feed.cache; c.bytes > 100_000 || r.feed.Cached(id, 40) != nil || r.feed.Cached(id, 45) == nil {
+	older, _ := r.feed.Cached(id, 40)
+	newer, _ := r.feed.Cached(id, 45)
+	if c := &r.feed.cache; c.bytes > 100_000 || older != nil || newer == nil {
 		t.Fatalf("it holds %d bytes in %d blocks", c.bytes, len(c.blocks))
 	}
 	r.RunFor(cacheAge + time.Second)

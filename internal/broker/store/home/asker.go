@@ -23,7 +23,7 @@ var (
 type asker struct {
 	loop    loop.Loop
 	stores  payloads.Reader
-	cached  func(id lane.ID, offset uint64) *lane.Entry
+	cached  func(id lane.ID, offset uint64) (e *lane.Entry, coming bool)
 	changed func() // when conn has
 
 	conn            transport.Conn // nil while it is down
@@ -107,10 +107,13 @@ func (a *asker) answered(located []homelink.Read) {
 		if len(r.Rows) == 0 || r.Small && r.Rows[0].Length > homelink.SmallEvent { // a voter may not know of small reads
 			r.Rows, r.Err = nil, errNoRows
 		}
-		// A read that begins at a hole runs on into events that are here already.
+		// A read that begins at a hole runs on into events that are here already, or on their way.
 		for j := range r.Rows {
-			if e := a.cached(r.Lane, r.From+uint64(j)); e != nil {
+			if e, coming := a.cached(r.Lane, r.From+uint64(j)); e != nil {
 				r.Rows[j].Local, r.Rows[j].Digest = e.Event, &e.Digest
+			} else if coming && j > 0 {
+				r.Rows = r.Rows[:j]
+				break
 			}
 		}
 	}

@@ -113,6 +113,23 @@ func TestNothingIsGatheredForAnOwnerWhileItIsFarBehind(t *testing.T) {
 	p.wantAll(0)
 }
 
+func TestAReadOfOldEventsStopsAtThoseThatAreBeingGathered(t *testing.T) {
+	const old = 40 // more than one read brings, and not far behind
+	r := newRig(t)
+	w, home := r.join(), r.homes[0]
+	r.append(20_000, make([]uint32, old)...)
+	r.delay = 5 * wait
+	p := r.dial(w, home, 0)
+	for range 50 {
+		r.append(10, 0)
+		r.RunFor(wait)
+	}
+	r.RunFor(time.Second)
+	if p.wantAll(0); home.bulk != old {
+		t.Errorf("%d events were read as old ones, of %d", home.bulk, old)
+	}
+}
+
 func TestNothingIsGatheredButForAnOwner(t *testing.T) {
 	r := newRig(t)
 	owner, at := r.join(), r.homes[0]
