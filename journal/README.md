@@ -72,7 +72,8 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [serving-a-backlog](decisions/serving-a-backlog.md) | A backlog is gathered only where it is served, and has no limit of its own |
 | [replays](decisions/replays.md) | A reader's lanes are read together, in the order of their bundles |
 | [client-heuristics](decisions/client-heuristics.md) | A consumer keeps its allowances for rationed sources, and its partial commits |
-| [spare-copies](decisions/spare-copies.md) | A worker keeps its fourth and fifth sources, since the tail needs them |
+| [spare-copies](decisions/spare-copies.md) | Why a worker kept a fourth and a fifth source |
+| [standby](decisions/standby.md) | A spare sends nothing until it is needed, and a dropped source vouches for its part |
 | [homes-at-full-size](decisions/homes-at-full-size.md) | What homes add to the tail and the cost at full size |
 | [producers-off-voters](decisions/producers-off-voters.md) | A client that only produces hangs up on most voters |
 | [site-return](decisions/site-return.md) | A backlog must not keep other members late |

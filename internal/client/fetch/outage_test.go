@@ -27,10 +27,10 @@ var everyBroker = []wire.Seat{0, 1, 2, 3, 4, 5, 6}
 
 func TestASourceThatTrailsIsExcusedOnlyJustAfterAnOutage(t *testing.T) {
 	bringsASpare := func(r *rig, c *consumer) bool {
-		added := c.added()
+		added := c.addedUnless(mayBeQuicker) // a race is drawn by lot, whatever is excused
 		r.brokers[c.active[0].id].lateUntil = r.world.Now().Add(time.Second)
 		r.flow(1100*ms, 0)
-		return c.added() > added
+		return c.addedUnless(mayBeQuicker) > added
 	}
 	r := newRig(t, setup{})
 	c := afterOutage(r, everyBroker...)

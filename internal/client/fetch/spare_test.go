@@ -30,10 +30,12 @@ func (r *rig) pause(id wire.Seat) {
 	r.flow(100*ms, 0)
 }
 
-// started is added without the standby, which need not begin on the lanes.
-func (c *consumer) started() uint64 {
-	return c.added() - c.loop.Measures().Snapshot().Changes[measure.Change{Action: measure.AddedSource, Reason: string(stoodBy)}]
+func (c *consumer) addedUnless(why reason) uint64 {
+	return c.added() - c.loop.Measures().Snapshot().Changes[measure.Change{Action: measure.AddedSource, Reason: string(why)}]
 }
+
+// started is added without the standby, which need not begin on the lanes.
+func (c *consumer) started() uint64 { return c.addedUnless(stoodBy) }
 
 // beHomes has every broker take a while to begin on a lane.
 func (r *rig) beHomes() {
