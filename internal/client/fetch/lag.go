@@ -143,18 +143,6 @@ func (s *source) lagging(d time.Duration, now time.Time) bool {
 
 func (s *source) sending(now time.Time) bool { return now.Sub(s.sentAt) < sources.OnePause/2 }
 
-// dropWhileFilling needs no trial, since on such a link any spare is one too many.
-func (f *Fetcher) dropWhileFilling(now time.Time) {
-	if len(f.active) <= f.wanted() || f.conditions.Saturated(now) || !f.conditions.Filling(now) {
-		return
-	}
-	for _, s := range slices.Backward(slices.SortedStableFunc(slices.Values(f.active), byHeadway)) {
-		if len(f.active) > f.wanted() && !slices.ContainsFunc(f.cursors, s.mustVouchFor) && f.dispensable(s, now) {
-			f.deactivate(s, linkFills)
-		}
-	}
-}
-
 // awaitsLaggards reports whether a request lacks only the vouchers of sources that have yet to send its events or whose frames queue,
 // and are sending. A commit can wait for those. A newer source would have to go back for it, and leave new events waiting meanwhile.
 func (r *voucherRequest) awaitsLaggards(f *Fetcher, now time.Time) bool {

@@ -35,7 +35,6 @@ const (
 	unconfirmed  reason = "no other broker confirmed its events"
 	keptLoan     reason = "the broker did not send the large event that it announced"
 	lostTrial    reason = "it was slower than the others"
-	linkFills    reason = "the consumer's link was filling"
 	notNeeded    reason = "the trial showed no source to be slower"
 )
 
