@@ -96,7 +96,7 @@ func (c *Conditions) FullUntil() time.Time { return c.fullUntil }
 // LinkFull reports whether the consumer's own link is full.
 func (c *Conditions) LinkFull(now time.Time) bool { return now.Before(c.fullUntil) }
 
-// Narrow reports whether the link has lately been full, so that a standing spare might fill it again.
+// Narrow reports whether the link has lately been full, so that a spare might fill it again.
 func (c *Conditions) Narrow(now time.Time) bool { return c.LinkFull(now.Add(-narrowLasts)) }
 
 // Unexcused is when a wait that began then starts to count.
