@@ -115,3 +115,21 @@ func TestHandingOverQuietLanesIsNoSurplus(t *testing.T) {
 		t.Errorf("it got %v, and its member owes until %d", refusal, f.groups.state.SurplusPaidAt[0])
 	}
 }
+
+func TestVouchersThatFitTheirRoomAreNoSurplus(t *testing.T) {
+	for _, count := range []uint32{1, 16, MaxCommitLanes} {
+		f, c := soleOwner(t)
+		commit, voucher := &wire.Commit{Worker: c.id}, f.voucher(c)
+		for lane := range count {
+			commit.Lanes = append(commit.Lanes, &wire.LaneCommit{Lane: lane, Epoch: 1, Offset: math.MaxUint32})
+			voucher.Ranges = append(voucher.Ranges, &wire.VouchedRange{Lane: lane, Epoch: 1, To: math.MaxUint32})
+		}
+		room := VoucherRoom(f.env.Cluster, &identity.Credential{}, int(count))
+		for broker := range min(room/SignedSize(voucher), f.env.Cluster.MaxVouchers()) {
+			commit.Vouchers = append(commit.Vouchers, f.sign(voucher, wire.MemberID(broker))...)
+		}
+		if _, refusal := f.commit(c, commit); refusal != nil || len(commit.Vouchers) < 4 || f.groups.state.SurplusPaidAt[0] != 0 {
+			t.Errorf("%d lanes with %d vouchers got %v, and their member owes until %d", count, len(commit.Vouchers), refusal, f.groups.state.SurplusPaidAt[0])
+		}
+	}
+}
