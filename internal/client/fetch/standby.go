@@ -88,6 +88,14 @@ func (f *Fetcher) idleStandby() *source {
 	return nil
 }
 
+// leastPatience is shorter while a home stands by, since a home pauses whenever any of its member's stores does.
+func (f *Fetcher) leastPatience(now time.Time) time.Duration {
+	if f.choice.wary && f.idleStandby() != nil {
+		return f.conditions.StandbyPatience()
+	}
+	return f.conditions.LeastPatience(f.frugal(now), now)
+}
+
 // expendability is highest for a source that is late now or often. The standby comes next, so that a pause which is over moves nobody.
 func (s *source) expendability(now time.Time) int {
 	switch f := s.fetcher; {

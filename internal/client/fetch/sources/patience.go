@@ -14,6 +14,8 @@ const (
 	basePatience = 5 * time.Millisecond
 	// MinPatience allows for disks and schedulers where the tick is short.
 	MinPatience = 20 * time.Millisecond
+	// leastStandbyPatience allows for a timer and a thread or two.
+	leastStandbyPatience = 3 * time.Millisecond
 	// patiencePerQueueing allows for one source queueing for much longer than the best does on average.
 	patiencePerQueueing = 8
 )
@@ -25,6 +27,7 @@ type Conditions struct {
 	delayed         bool
 
 	queueing measure.Average[time.Duration] // of the first voucher for each request
+	copies   measure.Average[time.Duration]
 
 	lateness measure.Average[time.Duration] // of the consumer's timers
 	lastLate [2]time.Duration               // the two before the latest
@@ -96,6 +99,14 @@ func (c *Conditions) Patience(now time.Time) time.Duration { return max(c.Spread
 
 // BriefPatience is Patience for a consumer that can find a broker which is on time, even if most are delayed.
 func (c *Conditions) BriefPatience() time.Duration { return max(c.spreadAt(c.ownSkew()), MinPatience) }
+
+// NoteCopies takes the time from the first copy of some new events to the last that they needed.
+func (c *Conditions) NoteCopies(d time.Duration) { c.copies.Add(min(d, c.BriefPatience()), 32) }
+
+// StandbyPatience is less than BriefPatience only where copies usually come together. A liar that sends early can undo just that.
+func (c *Conditions) StandbyPatience() time.Duration {
+	return min(max(patiencePerQueueing*c.copies.Mean, leastStandbyPatience), c.BriefPatience())
+}
 
 // LeastPatience is BriefPatience, unless the consumer must save on spares.
 func (c *Conditions) LeastPatience(frugal bool, now time.Time) time.Duration {
