@@ -28,7 +28,13 @@ func TestAMachineIsRobbedOnlyWhileItsOwnProcessorsHaveTimeToSpare(t *testing.T) 
 }
 
 func TestTheKernelsCountsAreRead(t *testing.T) {
-	if now := read(); now.busy+now.idle == 0 {
-		t.Errorf("the processors have spent %+v", now)
+	var m Meter
+	if m.Robbed() {
+		t.Error("it judged by one reading")
+	}
+	m.mu.Lock() // so that reading is over
+	defer m.mu.Unlock()
+	if m.last.busy+m.last.idle == 0 || m.Robbed() {
+		t.Errorf("the processors have spent %+v", m.last)
 	}
 }

@@ -205,9 +205,8 @@ func TestAHastyLeaderCannotPutReportsOff(t *testing.T) {
 	}
 }
 
-// A height takes longer than the gap here, so each block goes ahead of the last one's decision, and of its ACCEPTs.
-func TestAReportIsInTimeForABlockThatGoesAhead(t *testing.T) {
-	t.Parallel()
+// overlapping returns a cluster in which a height takes longer than the gap, so each block goes ahead of the last one's ACCEPTs.
+func overlapping(t *testing.T) *cluster {
 	c := newCluster(t, 7, 1, identitytest.Stores(1))
 	c.Latency = simhost.Delay{Min: 1800 * time.Microsecond, Max: 2200 * time.Microsecond}
 	c.Work, c.Scheduling = simhost.Delay{}, simhost.Delay{}
@@ -217,7 +216,12 @@ func TestAReportIsInTimeForABlockThatGoesAhead(t *testing.T) {
 	c.run()
 	c.RunFor(2 * time.Second)
 	c.openStream()
-	apart := 0
+	return c
+}
+
+func TestAReportIsInTimeForABlockThatGoesAhead(t *testing.T) {
+	t.Parallel()
+	c, apart := overlapping(t), 0
 	c.edit = func(_, to wire.Seat, frame *wire.OrderFrame) {
 		if to != 0 && frame.Report != nil && frame.Content == nil {
 			apart++
@@ -228,4 +232,21 @@ func TestAReportIsInTimeForABlockThatGoesAhead(t *testing.T) {
 	if apart > 100 {
 		t.Errorf("followers got %d reports in frames of their own", apart)
 	}
+}
+
+func TestAReportThatTheLeaderIgnoresSoonGoesToAll(t *testing.T) {
+	t.Parallel()
+	c, shared := overlapping(t), false
+	c.load(2 * time.Millisecond)
+	c.RunFor(200 * time.Millisecond)
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
+		var report wire.Report
+		if to == 0 && from == 1 {
+			frame.Report = nil
+		} else if from == 1 && wire.Decode(frame.GetReport().GetBody(), &report) == nil {
+			shared = shared || len(report.Holdings) > 0
+		}
+	}
+	c.hold(0, c.brokers[1])
+	c.await(20*time.Millisecond, "the followers to get the report", func() bool { return shared })
 }
