@@ -4,7 +4,7 @@ Latencies are p50 / p99 in ms. The real figures are from one run of `501efc81` a
 
 ## The problem
 
-The longest wait was 12 ms from a quorum's sync to the proposal. Blocks came every 8.3 ms and a hop took 2, so it should have been 6.
+The longest wait was for a block. From a quorum's sync to the leader's proposal took a mean of 9.6 ms, and followers saw that 2 ms later. Blocks came every 8.3 ms and a hop took 2, so it should have been 6.2.
 
 A height took 8.7 ms, so most blocks went ahead of the last one's decision. A follower's report was due 1.4 ms after it saw a proposal. It had no lock by then, so it left the report for its ACCEPT to carry, which saves a packet. That ACCEPT reached the leader at 8.7 ms, just after the next proposal. **So most reports missed their block by under half a millisecond.**
 
@@ -44,6 +44,10 @@ With the delays of very crowded hosts, a round trip is longer than the gap, and 
 It is now half of the length that blocks on the beat would have, and was three fifths. The main job then needs 7.9 ms, and gets 8 whatever it had before. In the simulator, going from 12 ms to 8 took 39.5 / 56.1 to 37.7 / 53.0, and 41.3 / 63.8 to 39.9 / 59.7, for a fifth more frames.
 
 Blocks go free only while the load leaves room for two in a beat, so nothing changes near the wall, at light loads, without stores or across sites.
+
+## At full size
+
+A second cluster ran both changes, among others, with 65 cores stolen. The main job had 45 / 82, and a typical second's p99 was 74. An event waited 4.0 ms for its batch, where it had waited 6.0. From a quorum's sync to the proposal took a mean of 7.3 ms, where it had taken 9.6. Its voters' hops were 0.7 ms quicker, though, and its blocks 1 ms closer, which explain half of that. The wait for the third copy had risen from 3 ms to 7. **The goal of 44 / 58 is missed.**
 
 ## Late timers
 
@@ -91,6 +95,10 @@ Profiles at the wall have no peak to cut. A store's process uses 0.84 of a core,
 
 ## The first second
 
-It had a p99 of 72 to 160 in four runs, beside a usual 65 to 90, so nothing was changed. With free processors and the full bytes, the simulator's first 50 ms had 98 and its later ones 80, so windows and grants open in time. The beat starts at 4 ms, though, and for a quarter of a second there are a third more frames. Where processors are short, that is the likely cause of a first second that is twice the usual.
+It had a p99 of 72 to 160 in four runs, beside a usual 65 to 90. On a second cluster, with 55 to 66 cores stolen, it had 333 to 573, so **the goal of twice the usual is missed there.** Acknowledgements were as late, and no kind of machine was full.
+
+The likely cause is slow relays, which nobody can know for slow until they have a load. In the steady run, four of the 28 sent 56 to 88 MB/s to other members in the first second, where the typical one sent about 100 later on. By the fourth they sent 0 to 31, as their producers were handed over by degrees. Traces begin only after the warm-up, so those producers' waits were not seen. A quicker first handing over was not tried.
+
+With free processors and the full bytes, the simulator's first 50 ms had 98 and its later ones 80, so windows and grants open in time. The beat starts at 4 ms, though, and for a quarter of a second there are a third more frames. Where processors are short, that is the likely cause of a first second that is twice the usual.
 
 The trials and the benchmark are `aac1b07d`, and the sockets' is `d79cfd15`.
