@@ -23,8 +23,8 @@ const (
 // Conditions is what all of a fetcher's sources have in common. The zero value is ready for use.
 type Conditions struct {
 	// What is typical of the brokers. No f of them can move these past every honest one's.
-	tick, roundTrip time.Duration
-	delayed         bool
+	tick, roundTrip      time.Duration
+	delayed, someDelayed bool
 
 	queueing measure.Average[time.Duration] // of the first voucher for each request
 	copies   measure.Average[time.Duration]
@@ -57,7 +57,8 @@ func (c *Conditions) FindTypical(witnesses, counted int, brokers []Figures) {
 		}
 	}
 	c.tick, c.roundTrip = quorum.Reached(witnesses, ticks), typicalRoundTrip(witnesses, trips)
-	c.delayed = 2*quorum.Count(brokers, func(b Figures) bool { return b.Delayed }) > counted
+	delayed := quorum.Count(brokers, func(b Figures) bool { return b.Delayed })
+	c.delayed, c.someDelayed = 2*delayed > counted, delayed >= witnesses
 }
 
 // typicalRoundTrip is at most that of the f+1 nearest brokers, since one that is no longer a source
@@ -72,6 +73,9 @@ func typicalRoundTrip(witnesses int, trips []time.Duration) time.Duration {
 
 // Delayed reports whether most brokers say that their new events are held up.
 func (c *Conditions) Delayed() bool { return c.delayed }
+
+// SomeDelayed reports whether f+1 do, so that an honest one is.
+func (c *Conditions) SomeDelayed() bool { return c.someDelayed }
 
 // NoteQueueing takes how much longer than its source's round trip the first voucher for a request took.
 func (c *Conditions) NoteQueueing(d time.Duration) { c.queueing.Add(d, 4) }
