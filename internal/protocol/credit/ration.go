@@ -20,13 +20,15 @@ const (
 	target, clearIn = 0.4, 2
 	// A group is believed at once when it handles more, and by this part at each review when it handles less.
 	// The backlog answers for a dip, and would have run out by the time that a lower rate had been cut for it too.
-	fading = 0.4
+	fading = 0.25
 	// However deep a backlog is, lanes that are on time may grow by headroom, so late ones count once they have a ninth
 	// of the load. Those keep one part in mostGain of what is handled of them.
 	headroom, mostGain = 1.125, 8
 	// A ration ends after so many reviews at which no group was kept waiting for half the target. Appends have then
 	// nearly trebled, if they can. Any sooner, and producers' own backlog would bring the shortage back.
 	endsAfter = 8
+	// A group brings none about at its first reviews, since servers or workers that have just started show nothing of their capacity.
+	startsUpIn = 3
 	// MinRation is what a relay may always send in a second.
 	MinRation = 32 << 10
 	// Trails is stated by a trailing broker that has no ration. It cannot tell how groups fare, and is no source for them.
@@ -63,39 +65,46 @@ func (s *Supply) Add(member wire.MemberID, lane Flow) {
 	}
 }
 
-// trustedSum counts no member for more than the (f+1)-th, so that no f can raise it.
+// trustedSum counts no member for more than the (f+1)-th, either way, so that no f can move it.
 func trustedSum(members []Flow, faulty int, figure func(Flow) float64) (sum float64) {
-	figures := make([]float64, len(members))
+	figures, negated := make([]float64, len(members)), make([]float64, len(members))
 	for i, flow := range members {
-		figures[i] = figure(flow)
+		figures[i], negated[i] = figure(flow), -figure(flow)
 	}
-	most := max(quorum.Reached(faulty+1, figures), 0)
+	least, most := -max(quorum.Reached(faulty+1, negated), 0), max(quorum.Reached(faulty+1, figures), 0)
 	for _, figure := range figures {
-		sum += min(figure, most)
+		sum += min(max(figure, least), most)
 	}
 	return sum
 }
 
 // Ration is the rate of appends that one broker allows. The zero value has no limit.
 type Ration struct {
-	events  float64            // in a second, or 0
-	left    int                // reviews until it ends
-	carried map[string]float64 // the appends that each group has lately kept up with
+	events float64 // in a second, or 0
+	left   int     // reviews until it ends
+	groups map[string]record
+}
+
+// record is what is remembered of a group while it has workers.
+type record struct {
+	carried float64 // the appends that it has lately kept up with
+	reviews int
 }
 
 // Review is for about once a second. It takes the events a second that were appended to all topics in the last span.
 // No ration begins while the late lanes gain, however slowly.
 func (r *Ration) Review(appended float64, groups []*Supply, faulty int) {
-	least, before := math.Inf(1), r.carried
-	r.left, r.carried = max(r.left-1, 0), map[string]float64{}
+	least, before := math.Inf(1), r.groups
+	r.left, r.groups = max(r.left-1, 0), map[string]record{}
 	for _, s := range groups {
 		carried := appended - trustedSum(s.all, faulty, func(f Flow) float64 { return f.Appended - f.Handled })
-		was, known := before[s.Group]
-		if !known { // as after a restart, when delivery begins later than appends
-			was = appended
-		}
-		carried += (1 - fading) * max(was-carried, 0)
+		was, reviews := before[s.Group].carried, before[s.Group].reviews
 		backlog := trustedSum(s.all, faulty, func(f Flow) float64 { return max(f.Backlog, 0) })
+		behind, drop := backlog > target/2*was, max(was-carried, 0)
+		if behind || r.events == 0 { // or else it only had less to handle
+			drop *= 1 - fading
+		}
+		carried += drop
 		if s.Rivalled {
 			backlog = min(backlog, target*carried)
 		}
@@ -104,10 +113,10 @@ func (r *Ration) Review(appended float64, groups []*Supply, faulty int) {
 			headroom*appended-trustedSum(s.late, faulty, func(f Flow) float64 { return headroom*f.Appended - f.Handled/mostGain }),
 		)
 		losing := quorum.Count(s.late, func(f Flow) bool { return f.Handled < f.Appended })
-		if losing > faulty && due < appended || r.events > 0 && s.KeptWaiting && backlog > target/2*carried {
+		if reviews >= startsUpIn && losing > faulty && due < appended || r.events > 0 && s.KeptWaiting && behind {
 			r.left = endsAfter
 		}
-		least, r.carried[s.Group] = min(least, due), carried
+		least, r.groups[s.Group] = min(least, due), record{carried, reviews + 1}
 	}
 	if r.events = max(least, 1); r.left == 0 || len(groups) == 0 {
 		r.events, r.left = 0, 0

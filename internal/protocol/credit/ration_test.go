@@ -37,6 +37,14 @@ func alike(name string, keptWaiting bool, f Flow) *Supply {
 	return s
 }
 
+// startedUp has known two groups for some time, in which nothing was appended.
+func startedUp() (r Ration) {
+	for range startsUpIn {
+		r.Review(0, []*Supply{{}, {Group: "slow"}}, 2)
+	}
+	return r
+}
+
 func TestOnlyAShortageThatOverFMembersShareBringsARationAbout(t *testing.T) {
 	for name, c := range map[string]struct {
 		groups   []*Supply
@@ -49,7 +57,7 @@ func TestOnlyAShortageThatOverFMembersShareBringsARationAbout(t *testing.T) {
 		"a day's backlog shrinks slowly":        {evenlyLate(5, 200, 220, 1e8), false},
 		"a group is slow by itself":             {[]*Supply{alike("", false, Flow{1000, 10, 1e6})}, false},
 	} {
-		var r Ration
+		r := startedUp()
 		if r.Review(1000, c.groups, 2); r.Events() > 0 != c.rationed {
 			t.Errorf("%s: the ration is %v", name, r.Events())
 		}
@@ -57,7 +65,7 @@ func TestOnlyAShortageThatOverFMembersShareBringsARationAbout(t *testing.T) {
 }
 
 func TestAGroupBesideOneOnTimeHoldsAppendsToWhatItHandlesAndNoLower(t *testing.T) {
-	var r Ration
+	r := startedUp()
 	late := alike("late", true, Flow{1000, 700, 1e8})
 	late.Rivalled = true
 	for range 20 {
@@ -70,7 +78,7 @@ func TestAGroupBesideOneOnTimeHoldsAppendsToWhatItHandlesAndNoLower(t *testing.T
 
 func TestFMembersThatStopCommittingDeepenARationOnlyAsTwoHonestOnesWould(t *testing.T) {
 	honest := Flow{100, 80, 200}
-	var beside, without Ration
+	beside, without := startedUp(), startedUp()
 	beside.Review(1000, keptWaiting(honest, honest, honest, Flow{350, 0, 1e6}, Flow{350, 0, 1e6}), 2)
 	without.Review(1000, keptWaiting(honest, honest, honest, honest, honest), 2)
 	if beside.Events() != without.Events() || beside.Events() == 0 {
@@ -130,8 +138,8 @@ func TestADeepBacklogGetsNearlyAllOfTheServersUntilItIsGone(t *testing.T) {
 }
 
 func TestAGroupThatIsSlowByItselfNeitherDeepensNorProlongsARation(t *testing.T) {
-	var alone, beside Ration
-	short, slow := alike("short", true, Flow{1000, 700, 1500}), alike("slow", false, Flow{1000, 10, 1e6})
+	alone, beside := startedUp(), startedUp()
+	short, slow := alike("", true, Flow{1000, 700, 1500}), alike("slow", false, Flow{1000, 10, 1e6})
 	alone.Review(1000, []*Supply{short}, 2)
 	if beside.Review(1000, []*Supply{slow, short}, 2); beside.Events() != alone.Events() || alone.Events() == 0 {
 		t.Errorf("the ration is %.0f, and %.0f without it", beside.Events(), alone.Events())
@@ -145,7 +153,7 @@ func TestAGroupThatIsSlowByItselfNeitherDeepensNorProlongsARation(t *testing.T) 
 }
 
 func TestABurstOfAppendsRaisesNoRationDuringAShortage(t *testing.T) {
-	var r Ration
+	r := startedUp()
 	r.Review(300, []*Supply{alike("", true, Flow{300, 250, 600})}, 2)
 	before := r.Events()
 	if r.Review(1000, evenlyLate(5, 200, 20, 400), 2); r.Events() > before || r.Events() == 0 {
@@ -154,7 +162,7 @@ func TestABurstOfAppendsRaisesNoRationDuringAShortage(t *testing.T) {
 }
 
 func TestABrokerThatAlwaysOwesEndsItsRationOnceGroupsAreLevel(t *testing.T) {
-	var r Ration
+	r := startedUp()
 	r.Review(1000, evenlyLate(5, 200, 100, 400), 2)
 	for second := 0; second < 9 && r.Events() > 0; second++ {
 		appended := min(r.Events(), 1000)
@@ -225,5 +233,41 @@ func TestStreamsOvershootARationThatLeapsOnlyForAMoment(t *testing.T) {
 	}
 	if part := float64(sent) / (2 * high); part > 1.15 {
 		t.Errorf("they sent %.2f of two seconds' ration", part)
+	}
+}
+
+func TestFMembersThatCommitInBurstsLiftNoRation(t *testing.T) {
+	honest := Flow{140, 100, 300}
+	bursting, steady := startedUp(), startedUp()
+	bursting.Review(1000, keptWaiting(honest, honest, honest, honest, honest, Flow{150, 600, 0}, Flow{150, 600, 0}), 2)
+	steady.Review(1000, keptWaiting(honest, honest, honest, honest, honest, Flow{150, 150, 0}, Flow{150, 150, 0}), 2)
+	if bursting.Events() != steady.Events() || steady.Events() == 0 {
+		t.Errorf("the ration is %.0f, and %.0f without the bursts", bursting.Events(), steady.Events())
+	}
+}
+
+func TestALullInAppendsLeavesARationAsWideAsWhatWasHandled(t *testing.T) {
+	s := &servers{capacity: 1000}
+	for range 30 {
+		s.second(2000)
+	}
+	for range 5 {
+		s.second(0)
+	}
+	if s.Events() != 0 && s.Events() < s.capacity {
+		t.Errorf("the ration is %.0f", s.Events())
+	}
+}
+
+// After a restart, appends begin two seconds before delivery. A deep cut would then let the backlog run out, with sources idle.
+func TestDeliveryThatIsStartingUpIsNeverLeftWithoutEvents(t *testing.T) {
+	s := &servers{capacity: 1}
+	s.second(1000)
+	s.second(1000)
+	s.capacity = 900
+	for second := range 20 {
+		if delivered := s.second(1000); s.backlog == 0 || delivered < 0.9*s.capacity {
+			t.Fatalf("after %d s, %.0f are delivered and the backlog is %.0f", second, delivered, s.backlog)
+		}
 	}
 }
