@@ -58,6 +58,8 @@ In the last run the ration came only after 25 s, when delivery fell suddenly. It
 
 ## The rule
 
+Its cutting and growing have since given way to [a window on the backlog](window-on-the-backlog.md).
+
 A broker that keeps workers of over f members waiting states a *ration* to relays, in bytes a second. It begins only once their late lanes lose ground, so a group that starts late and gains slows nobody. It is what those lanes commit, less an eighth of their backlog, and at least half of what they commit. Other lanes count for an eighth more than they get. A relay keeps to the most that n-f brokers allow, and a broker that trails or is away counts as the strictest. So appends slow down just when f+1 honest sources cannot be counted on.
 
 It needs no new statement, since brokers already [state whom they keep waiting](offered-stalls.md), and those debts leave out what a worker hinders. So a slow or stopped group brings no ration about. No member's lanes count for more than the (f+1)-th's, so f hostile ones cannot either. The ration is split max-min fairly, so a relay that ignores it takes nothing of another member's.

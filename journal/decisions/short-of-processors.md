@@ -74,7 +74,7 @@ For the second, each feed takes the median of the time that it has let each memb
 
 ## What is left
 
-- **The ration still stops at a half.** An eighth is the best that was tried, but it [has not been through all of the simulator's tests](../bugs/groups/ration-too-gentle.md).
+- The ration has since become [a window](window-on-the-backlog.md), which falls to an eighth.
 - **With an eighth, the third seed misses the case's goals for the backlog and for producers,** which it met with a half. The second now meets all. The case is chaotic, and three seeds cannot tell a cost from chance.
 - A ration that has fallen further takes longer to grow back, at 15% a second. That was not measured on separate machines.
 - Nothing changes while there is no ration, so the healthy case was not timed again.

@@ -11,3 +11,5 @@
 **Cost.** Appends fall to about 3,000 a second while the backlog is deep, against 4,000 to 7,000.
 
 **Found by** a model that wrote none of the code, as a decay of delivery in the seventh release.
+
+**Tests that changed.** The ration's tests now give it each member's flow. `TestAGroupThatIsSlowByItselfNeitherDeepensNorProlongsARation` succeeds `TestAGroupThatIsSlowByItselfDoesNotProlongARation`, and `TestABrokerThatAlwaysOwesEndsItsRationOnceGroupsAreLevel` succeeds `TestABrokerThatAlwaysHasAQueueEndsItsRationOnceGroupsAreLevel`. Each allows 9 reviews where it allowed 30.
