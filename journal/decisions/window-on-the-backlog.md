@@ -36,7 +36,7 @@ These are seeds of `BenchmarkLastingOverload`, before this release's changes to 
 
 So delivery is steadier and the backlog smaller, but the mean is no higher. The first ration's 0.80 to 0.86 in some seeds was probably the first two causes above. I did not trace the commit at which those seeds fell.
 
-Four real brokers on two cores, whose workers were paused for 20 s, were level after 25 to 58 s in five runs of five. The first ration was never level in five of six. Other work shared that machine.
+Four real brokers on two cores, whose workers were paused for 20 s, were level after 23 to 57 s in five runs of five. The first ration was never level in five of six. Other work shared that machine, and it was a third quicker in the two best runs. One run then lost 9 lanes for stalling and 70 for load, as producers sent their own backlog. Its logs were not kept.
 
 ## What lost
 
