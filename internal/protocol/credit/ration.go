@@ -20,7 +20,7 @@ const (
 	target, clearIn = 0.4, 2
 	// A group is believed at once when it handles more, and by this part at each review when it handles less.
 	// The backlog answers for a dip, and would have run out by the time that a lower rate had been cut for it too.
-	fading = 0.25
+	fading = 0.4
 	// However deep a backlog is, lanes that are on time may grow by headroom, so late ones count once they have a ninth
 	// of the load. Those keep one part in mostGain of what is handled of them.
 	headroom, mostGain = 1.125, 8

@@ -109,7 +109,7 @@ func (s *servers) second(offered float64) (delivered float64) {
 
 func TestARationKeepsDeliveryNearItsCapacityAndEndsWithTheShortage(t *testing.T) {
 	const offered, seconds = 2000, 3600
-	s := &servers{capacity: 1000}
+	s := &servers{Ration: startedUp(), capacity: 1000}
 	for second := range seconds {
 		delivered := s.second(offered)
 		if s.backlog > 4*s.capacity || second > 20 && (s.backlog > 1.5*s.capacity || delivered < 0.95*s.capacity) {
@@ -127,7 +127,7 @@ func TestARationKeepsDeliveryNearItsCapacityAndEndsWithTheShortage(t *testing.T)
 
 func TestADeepBacklogGetsNearlyAllOfTheServersUntilItIsGone(t *testing.T) {
 	const offered, backlog = 1000, 60_000
-	s := &servers{capacity: 1000, backlog: backlog}
+	s := &servers{Ration: startedUp(), capacity: 1000, backlog: backlog}
 	// With no appends at all, they would take 100 ln(1500/900) seconds, which is 51.
 	for range 75 {
 		if s.second(offered); s.backlog < offered {
@@ -247,7 +247,7 @@ func TestFMembersThatCommitInBurstsLiftNoRation(t *testing.T) {
 }
 
 func TestALullInAppendsLeavesARationAsWideAsWhatWasHandled(t *testing.T) {
-	s := &servers{capacity: 1000}
+	s := &servers{Ration: startedUp(), capacity: 1000}
 	for range 30 {
 		s.second(2000)
 	}
