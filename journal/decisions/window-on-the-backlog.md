@@ -38,6 +38,23 @@ So delivery is steadier and the backlog smaller, but the mean is no higher. The 
 
 Four real brokers on two cores, whose workers were paused for 20 s, were level after 23 to 57 s in five runs of five. The first ration was never level in five of six. Other work shared that machine, and it was a third quicker in the two best runs. One run then lost 9 lanes for stalling and 70 for load, as producers sent their own backlog. Its logs were not kept.
 
+## At full size, and what that changed
+
+The second cluster ran the first form (`86fc1905`), with every other candidate of that day. No run lost a lane.
+
+| Run | The first ration | The window |
+|---|---|---|
+| `ramp-liars.toml`, events/s at the limit | 660,000, and 397,000 at worst | 760,000, and 644,000 at worst |
+| Its largest backlog | 1.7 million | 0.97 million |
+| `power.toml` was usual after | 14.5 s | **17.2 s** |
+| `worst.toml` | | All 64 million were delivered, with 1.06 million behind at most. It missed its 20 s |
+
+**After each outage the window did harm.** Appends begin a second or two before delivery and commits, so the group seemed to handle nothing. The ration fell to 28,000 events/s, the backlog ran out, and capacity was then learnt at an eighth a second. So a group now brings no ration about for 5 s after an outage, a restart or its first worker. Trailing covers that time.
+
+Reading the rule again found two more faults, and each has a test. A lull in appends passed for a fall in capacity. And f members that committed in bursts could lift a ration, since only losses were capped at the (f+1)-th member's.
+
+With those fixes and the other changes, the lasting overload's means were 293 to 300, its worst spans 0.96, **0.83**, 0.98 and 0.93, and its backlogs 1.9 to 2.5 s.
+
 ## What lost
 
 "The ramp" is the machines of `BenchmarkAPowerLossBesideLiarsAndSlowHosts`, offered 2.5 times their load for 24 s. Each of its figures is one seed, and is the thousands of events that were handled.
@@ -57,9 +74,10 @@ The last surprised me. It held the backlog tightest of all, and so no worker was
 
 **Trailing stays.** With grants that never shrink, on a later build, the ramp handled 66.9 against 68.9, and was 6,800 behind against 3,800. A store that is behind with gathering owes nothing, so no ration sees that queue. Topics with no group need it too.
 
-**Members still share a ration evenly.** The oldest sends are a flood's, so putting those first gives f members the cluster. Shares by past rates are the same gift, a minute later. So the busiest member waits longest: at full size its p99 was 12 s, against 5 to 9. That costs no capacity while its relays can carry what the others leave.
+**Members still share a ration evenly.** The oldest sends are a flood's, so putting those first gives f members the cluster. Shares by past rates are the same gift, a minute later. So the busiest member waits longest: at full size its p99 was 12 s, against 5 to 9. That costs capacity once its relays cannot carry what the others leave. After the worst day's freeze, four of them were full for the last 8 s, while delivery fell from 670,000 a second to 420,000. A member might safely get more only for what an outage kept it from sending, since f members cannot cause one. That was not built.
 
 ## What is left
 
 - A ration begins only once debts are stated, which takes a second of lost ground. Where appends can leap to twice what is delivered, the group is about 3 s behind by then. A shortage that lasts can so come back every 20 s or so, if the window holds the backlog too low for any debt.
 - After a shortage, appends grow by about an eighth a second until the ration ends.
+- A healthy worker can still hand lanes over for load, as two did in one simulated run of twelve. Its handler was idle, and no lane had stalled or waited long, so it must have taken f+1 slow sources for a full link of its own. The group ignores that only while two thirds of its lanes are late. No rule was changed, since that costs a handover and brings no blame.

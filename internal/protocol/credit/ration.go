@@ -123,6 +123,13 @@ func (r *Ration) Review(appended float64, groups []*Supply, faulty int) {
 	}
 }
 
+// Resume is for the end of an outage, after which all groups start up again.
+func (r *Ration) Resume() {
+	for name, g := range r.groups {
+		r.groups[name] = record{carried: g.carried}
+	}
+}
+
 // Events returns how many may be appended in a second, or 0 if there is no limit.
 func (r *Ration) Events() float64 { return r.events }
 

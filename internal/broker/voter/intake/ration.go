@@ -16,6 +16,9 @@ import (
 // A review goes by the figures of so many seconds, and of more if that would not span a commit of each lane.
 const minSpan, maxSpan = 2, 12
 
+// A longer wait for a block is an outage. Followers that are behind hold their votes for less.
+const outageAfter = 3 * time.Second
+
 // History that has been sought in vain at so many reviews is taken for lost.
 const lostAfter = 15
 
@@ -24,6 +27,7 @@ type rationer struct {
 	credit.Ration
 	cfg           *Config
 	height        uint64
+	date          int64               // of that block
 	events, bytes int                 // appended so far
 	committedAt   map[groupLane]int64 // of the lanes that lately were
 	marks         []progress          // at the latest figures, oldest first
@@ -53,7 +57,11 @@ func (r *rationer) executed(ex *state.Executed, trailing bool) {
 	if ex.Height != r.height+1 || r.committedAt == nil { // what a jump passed over was not counted
 		r.marks, r.committedAt = nil, map[groupLane]int64{}
 	}
-	r.height = ex.Height
+	if ex.Time-r.date > int64(outageAfter) {
+		r.marks = nil
+		r.Resume()
+	}
+	r.height, r.date = ex.Height, ex.Time
 	r.events += batch.EventCount(ex.Bundles)
 	for _, b := range ex.Bundles {
 		r.bytes += b.Size()

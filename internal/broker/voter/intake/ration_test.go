@@ -13,10 +13,15 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// rationsBeside returns member 0's ration at each second of a load of 160 events a second, of which
-// a group handles 120 if it is offered them. Its workers all commit at once, every 1.25 s.
-func rationsBeside(short []wire.Seat) (rations []float64) {
-	const lanes, step, stepsPerCommit, offered, capacity = 4, time.Second / 4, 5, 10.0, 7.5 // for a lane, in a step
+// rationsBeside has a group that can handle 120 events a second.
+func rationsBeside(short []wire.Seat) []float64 {
+	return rationsOf(short, func(time.Duration) (float64, time.Duration) { return 120, 0 })
+}
+
+// rationsOf returns member 0's ration at each second of a load of 160 events a second. Workers all commit at once, every 1.25 s.
+// At each time, at gives what they can handle in a second, and the length of the outages so far.
+func rationsOf(short []wire.Seat, at func(time.Duration) (capacity float64, outages time.Duration)) (rations []float64) {
+	const lanes, step, stepsPerCommit, offered = 4, time.Second / 4, 5, 10.0 // for a lane, in a step
 	log, r := statetest.New(identitytest.New(lanes, 0)), &rationer{cfg: &Config{}}
 	commits := group.Commits{Group: "g", Topic: identitytest.TopicID, Interval: stepsPerCommit * step, Short: short}
 	for number := range uint32(lanes) {
@@ -38,7 +43,9 @@ func rationsBeside(short []wire.Seat) (rations []float64) {
 		}
 		o := *log.Append(events...)
 		o.Height, o.Steady, o.Figures = uint64(i), int64(i)*int64(step), nil
-		if handled = min(handled+capacity, float64(end)); i%stepsPerCommit == 0 {
+		capacity, outages := at(time.Duration(o.Steady))
+		o.Time = o.Steady + int64(outages)
+		if handled = min(handled+capacity*step.Seconds()/lanes, float64(end)); i%stepsPerCommit == 0 {
 			committed = uint64(handled)
 			for number := range uint32(lanes) {
 				o.Records = append(o.Records, &wire.GroupRecord{Group: "g", Topic: uint32(identitytest.TopicID), Lane: number})
@@ -66,5 +73,23 @@ func TestARationSettlesAtWhatIsHandledThoughCommitsComeInBursts(t *testing.T) {
 func TestAQuickBrokerStatesARationOnlyIfOverFOthersAreShort(t *testing.T) {
 	if one, two := slices.Max(rationsBeside([]wire.Seat{1})), slices.Max(rationsBeside([]wire.Seat{1, 2})); one > 0 || two == 0 {
 		t.Errorf("its ration was %.0f beside one, and %.0f beside two", one, two)
+	}
+}
+
+func TestDeliveryThatIsSlowToResumeAfterAnOutageBringsNoRationAbout(t *testing.T) {
+	const stop, resume = 20 * time.Second, 23 * time.Second
+	for _, outage := range []time.Duration{0, 5 * time.Second} {
+		rations := rationsOf([]wire.Seat{0}, func(now time.Duration) (float64, time.Duration) {
+			switch {
+			case now < stop:
+				return 200, 0
+			case now < resume:
+				return 0, outage
+			}
+			return 200, outage
+		})
+		if rationed := slices.Max(rations) > 0; rationed == (outage > 0) {
+			t.Errorf("after an outage of %v, the rations were %.0f", outage, rations)
+		}
 	}
 }
