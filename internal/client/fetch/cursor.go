@@ -111,8 +111,8 @@ func (c *cursor) stop() {
 	for len(c.tracks) > 0 {
 		c.removeTrack(c.tracks[0].source)
 	}
-	c.fetcher.trimStints(c)
-	c.fetcher.tellIfIdle(c.fetcher.choice.standby, c)
+	c.fetcher.stints.trim(c)
+	c.fetcher.standby.tell(c)
 }
 
 func (c *cursor) fail(err error) {

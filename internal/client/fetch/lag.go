@@ -41,7 +41,7 @@ func (l *lag) take(c *cursor, h holdup, now time.Time) holdup {
 	case height == 0 || f.frugal(now):
 		return h
 	}
-	brief := waited(wait, f.leastPatience(now), max(f.witnesses()-claims, 1))
+	brief := waited(wait, f.standby.leastPatience(now), max(f.witnesses()-claims, 1))
 	if l.join(brief); brief.missing > 0 {
 		l.height = min(cmp.Or(l.height, height), height)
 	}
@@ -78,10 +78,10 @@ func (l *lag) cover(now time.Time) bool {
 	if queued >= f.witnesses() || now.Sub(f.choice.wokeAt) < l.gap/2 {
 		return true
 	}
-	if s := f.idleStandby(); s != nil && f.makeRoomFor(s, now) {
+	if s := f.standby.idle(); s != nil && l.makeRoomFor(s, now) {
 		f.try(s, stoodBy)
 	}
-	if now.Before(f.nextSpareAt(l.gap)) {
+	if now.Before(f.standby.nextSpareAt(l.gap)) {
 		return true
 	}
 	free := slices.DeleteFunc(slices.Clone(f.sources), func(s *source) bool { return !s.mayCover() || !s.status.TellsHeight })
@@ -91,7 +91,7 @@ func (l *lag) cover(now time.Time) bool {
 		switch {
 		case l.missing == 0:
 		case s.height >= l.height && now.Sub(s.answers.PromptAt) < l.gap:
-			if f.makeRoomFor(s, now) {
+			if l.makeRoomFor(s, now) {
 				f.try(s, isOnTime)
 				l.missing--
 			}
@@ -105,7 +105,8 @@ func (l *lag) cover(now time.Time) bool {
 }
 
 // makeRoomFor keeps to 2f+1 sources, of which f+1 are honest. One that lags makes way, and so does a slow one for a spare that is not.
-func (f *Fetcher) makeRoomFor(spare *source, now time.Time) bool {
+func (l *lag) makeRoomFor(spare *source, now time.Time) bool {
+	f := l.fetcher
 	if len(f.active) < f.cluster().Quorum() {
 		return true
 	}

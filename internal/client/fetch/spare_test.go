@@ -88,13 +88,13 @@ func TestNoBrokerStandsByThatIsDelayedOrWhileMostAre(t *testing.T) {
 	c := r.consume(1, 0)
 	r.flow(100*ms, 0)
 	for delayed := 1; delayed <= 4; delayed++ {
-		id := c.choice.standby.id
+		id := c.standby.source.id
 		if delayed == 4 {
 			id = c.active[0].id
 		}
 		r.brokers[id].delayed = true
 		r.flow(2*time.Second, 0)
-		if s := c.choice.standby; (s == nil) != (delayed == 4) || s != nil && r.brokers[s.id].delayed {
+		if s := c.standby.source; (s == nil) != (delayed == 4) || s != nil && r.brokers[s.id].delayed {
 			t.Fatalf("with %d delayed, the standby is %+v", delayed, s)
 		}
 	}
@@ -166,14 +166,14 @@ func TestAWorkerGivesUpItsStandbyWhileItHasABacklog(t *testing.T) {
 		r.append(1, 100_000, 0)
 	}
 	c := r.consume(1, 0)
-	if r.idle(200 * ms); len(c.active) != 3 || c.choice.standby == nil {
+	if r.idle(200 * ms); len(c.active) != 3 || c.standby.source == nil {
 		t.Fatalf("at first, the sources are %v", c.sourceIDs())
 	}
-	if r.idle(1600 * ms); len(c.active) != 3 || c.choice.standby != nil || c.caughtUp() {
+	if r.idle(1600 * ms); len(c.active) != 3 || c.standby.source != nil || c.caughtUp() {
 		t.Fatalf("at event %d, the sources are %v", c.next[0], c.sourceIDs())
 	}
 	c.mustCatchUp(5 * time.Second)
-	if r.idle(lastStretch + time.Second); len(c.active) != 3 || c.choice.standby == nil {
+	if r.idle(lastStretch + time.Second); len(c.active) != 3 || c.standby.source == nil {
 		t.Fatalf("afterwards, the sources are %v", c.sourceIDs())
 	}
 }
@@ -192,7 +192,7 @@ func TestOldEventsThatOnlyALiarClaimsCostAWorkerNoStandby(t *testing.T) {
 		t.Fatal("the claim was not taken")
 	}
 	for range 40 {
-		if r.flow(100*ms, 1); len(c.active) < 4 && c.choice.standby == nil {
+		if r.flow(100*ms, 1); len(c.active) < 4 && c.standby.source == nil {
 			t.Fatalf("the sources are %v", c.sourceIDs())
 		}
 	}

@@ -21,6 +21,12 @@ const (
 	lagLasts = time.Second
 )
 
+// standby is a fetcher's choice of that source.
+type standby struct {
+	fetcher *Fetcher
+	source  *source // may be nil
+}
+
 // mayStandBy is false of a broker that is delayed, since gathering takes from the links between its stores.
 // Where most are, those that deny it may be the liars.
 func (s *source) mayStandBy() bool {
@@ -35,12 +41,12 @@ func (s *source) unreadiness() time.Duration {
 	return min(s.rank(), sources.MaxArrears/2) + sources.SlowArrears
 }
 
-// reviewStandby keeps the one that there is, unless another is far better, since a new one too needs time to begin.
+// review keeps the one that there is, unless another is far better, since a new one too needs time to begin.
 // While it is in use as a spare, no other takes its place.
-func (f *Fetcher) reviewStandby() {
-	old := f.choice.standby
+func (b *standby) review() {
+	f, old := b.fetcher, b.source
 	if f.choice.home != nil || f.frugal(f.loop.Now()) {
-		f.setStandby(nil)
+		b.set(nil)
 		return
 	}
 	if old != nil && old.active() && len(f.active) > f.witnesses() {
@@ -48,25 +54,25 @@ func (f *Fetcher) reviewStandby() {
 	}
 	best := f.bestOf((*source).mayStandBy, func(a, b *source) int { return cmp.Compare(a.unreadiness(), b.unreadiness()) })
 	if old == nil || !old.mayStandBy() || 2*best.unreadiness() < old.unreadiness() {
-		f.setStandby(best)
+		b.set(best)
 	}
 }
 
-func (f *Fetcher) setStandby(s *source) {
-	old := f.choice.standby
-	if s == old {
+func (b *standby) set(s *source) {
+	if s == b.source {
 		return
 	}
-	f.choice.standby = s
-	for _, c := range f.cursors {
-		f.tellIfIdle(old, c)
-		f.tellIfIdle(s, c)
+	for _, told := range []*source{b.source, s} {
+		b.source = told
+		for _, c := range b.fetcher.cursors {
+			b.tell(c)
+		}
 	}
 }
 
-// tellIfIdle takes a source that may be nil. A reader's lanes are gathered nowhere, so its standby is told nothing.
-func (f *Fetcher) tellIfIdle(s *source, c *cursor) {
-	if s != nil && !s.active() && f.cfg.Group != "" {
+// tell is for a lane that begins or ends. A reader's lanes are gathered nowhere, so its standby is told nothing.
+func (b *standby) tell(c *cursor) {
+	if s := b.source; s != nil && !s.active() && b.fetcher.cfg.Group != "" {
 		s.change(c.strand)
 	}
 }
@@ -74,23 +80,24 @@ func (f *Fetcher) tellIfIdle(s *source, c *cursor) {
 // untracked returns what a source should be told of a lane in which it has no track.
 func (s *source) untracked(strand wire.Strand) *wire.FeedSubscription {
 	f := s.fetcher
-	if c := f.cursor(strand); s == f.choice.standby && !s.active() && f.cfg.Group != "" && c != nil && !c.stopped {
+	if c := f.cursor(strand); s == f.standby.source && !s.active() && f.cfg.Group != "" && c != nil && !c.stopped {
 		return &wire.FeedSubscription{Lane: uint32(strand), Id: standbyID, From: delivery.PastAnyEnd}
 	}
 	return &wire.FeedSubscription{Lane: uint32(strand)}
 }
 
-// idleStandby returns the standby if it can be added, and otherwise nil.
-func (f *Fetcher) idleStandby() *source {
-	if s := f.choice.standby; s != nil && s.mayCover() {
+// idle returns the source if it can be added, and otherwise nil.
+func (b *standby) idle() *source {
+	if s := b.source; s != nil && s.mayCover() {
 		return s
 	}
 	return nil
 }
 
 // leastPatience is shorter while a home stands by, since a home pauses whenever any of its member's stores does.
-func (f *Fetcher) leastPatience(now time.Time) time.Duration {
-	if f.choice.wary && f.idleStandby() != nil {
+func (b *standby) leastPatience(now time.Time) time.Duration {
+	f := b.fetcher
+	if f.choice.wary && b.idle() != nil {
 		return f.conditions.StandbyPatience()
 	}
 	return f.conditions.LeastPatience(f.frugal(now), now)
@@ -103,15 +110,16 @@ func (s *source) expendability(now time.Time) int {
 		return 3
 	case s.Slow() || s.Unfit():
 		return 2
-	case s == f.choice.standby:
+	case s == f.standby.source:
 		return 1
 	}
 	return 0
 }
 
 // nextSpareAt leaves the latest time to send something.
-func (f *Fetcher) nextSpareAt(patience time.Duration) time.Time {
-	if len(f.active) == f.witnesses()+1 && f.active[f.witnesses()] == f.choice.standby {
+func (b *standby) nextSpareAt(patience time.Duration) time.Time {
+	f := b.fetcher
+	if len(f.active) == f.witnesses()+1 && f.active[f.witnesses()] == b.source {
 		return f.choice.addedAt.Add(patience / 2)
 	}
 	return f.choice.addedAt.Add(patience + startTakes)

@@ -23,8 +23,12 @@ type stint struct {
 	receipts map[*cursor]*wire.FeedReceipt // that reach past what is committed
 }
 
-// keepStint is for a source that is about to go for no fault.
-func (f *Fetcher) keepStint(s *source) {
+// stints are a fetcher's, oldest first.
+type stints []stint
+
+// keep is for a source that is about to go for no fault.
+func (all *stints) keep(s *source) {
+	f := s.fetcher
 	if f.cfg.Group == "" || s.Silent {
 		return
 	}
@@ -35,13 +39,13 @@ func (f *Fetcher) keepStint(s *source) {
 		}
 	}
 	if len(st.receipts) > 0 {
-		f.stints = append(f.stints[max(len(f.stints)+1-maxStints, 0):], st)
+		*all = append((*all)[max(len(*all)+1-maxStints, 0):], st)
 	}
 }
 
-// trimStints follows a lane's commit, or its end.
-func (f *Fetcher) trimStints(c *cursor) {
-	f.stints = slices.DeleteFunc(f.stints, func(st stint) bool {
+// trim follows a lane's commit, or its end.
+func (all *stints) trim(c *cursor) {
+	*all = slices.DeleteFunc(*all, func(st stint) bool {
 		if c.stopped || st.receipts[c].GetTo() <= c.committed {
 			delete(st.receipts, c)
 		}
@@ -50,9 +54,10 @@ func (f *Fetcher) trimStints(c *cursor) {
 }
 
 // forgetStints is for a source that will not vouch for them.
-func (f *Fetcher) forgetStints(s *source) {
+func (s *source) forgetStints() {
+	f := s.fetcher
 	f.stints = slices.DeleteFunc(f.stints, func(st stint) bool { return st.source == s })
-	f.forgetAsks(s)
+	s.forgetAsks()
 }
 
 // patch stands in for so many vouchers that would cover the whole of a request.
@@ -123,13 +128,13 @@ func (p *patch) covers(needs []need) bool {
 }
 
 // planPatch returns one that needs each of its pieces, or none that is worth anything.
-func (f *Fetcher) planPatch(r *voucherRequest, worth int) patch {
+func (r *voucherRequest) planPatch(f *Fetcher, worth int) patch {
 	p := patch{worth: worth}
-	stints := slices.Clone(f.stints)
+	offers := slices.Clone(f.stints)
 	for _, s := range f.active {
-		stints = append(stints, stint{source: s})
+		offers = append(offers, stint{source: s})
 	}
-	for _, st := range stints {
+	for _, st := range offers {
 		if s := st.source; s.usable() && !r.has(s) && (!s.active() || slices.ContainsFunc(r.needs, s.cannotVouch)) {
 			p.pieces = append(p.pieces, &piece{stint: st})
 		}
@@ -143,14 +148,14 @@ func (f *Fetcher) planPatch(r *voucherRequest, worth int) patch {
 			p = less
 		}
 	}
-	if !f.fits(r, &p) {
+	if !p.fits(f, r) {
 		return patch{}
 	}
 	return p
 }
 
 // fits reports whether the group would take a commit with the patch, and charge its member for no padding.
-func (f *Fetcher) fits(r *voucherRequest, p *patch) bool {
+func (p *patch) fits(f *Fetcher, r *voucherRequest) bool {
 	size := func(needs []need) int {
 		receipts := &wire.FeedReceipts{NameTopic: true}
 		for _, n := range needs {
@@ -168,9 +173,9 @@ func (f *Fetcher) fits(r *voucherRequest, p *patch) bool {
 }
 
 // patchUp reports whether pieces can make up for so many vouchers, and asks for those that are due.
-func (f *Fetcher) patchUp(r *voucherRequest, lacking int) bool {
+func (r *voucherRequest) patchUp(f *Fetcher, lacking int) bool {
 	if r.patch.worth < lacking {
-		r.patch = f.planPatch(r, lacking)
+		r.patch = r.planPatch(f, lacking)
 	}
 	for _, p := range r.patch.pieces {
 		if !p.asked {
@@ -219,11 +224,11 @@ func (r *voucherRequest) patched(witnesses int) (vouchers []*wire.Signed) {
 }
 
 // giveUpPatch blames the sources that have not vouched for their stints. Those in use are timed by timeWaits.
-func (f *Fetcher) giveUpPatch(r *voucherRequest, now time.Time) {
+func (r *voucherRequest) giveUpPatch(now time.Time) {
 	for _, p := range r.patch.pieces {
 		if s := p.source; p.voucher == nil && !s.active() && len(s.asked) > 0 {
 			s.owedVoucher(s.asked[0], now)
-			f.forgetStints(s)
+			s.forgetStints()
 		}
 	}
 	r.patch = patch{}

@@ -75,7 +75,7 @@ func (f *Fetcher) Vouch(spans []StrandSpan, done func(Vouched)) {
 // pursueVouchers asks each source as soon as it has delivered enough to vouch.
 func (f *Fetcher) pursueVouchers() {
 	f.vouchers = slices.DeleteFunc(f.vouchers, func(r *voucherRequest) bool {
-		complete := f.complete(r)
+		complete := r.complete(f)
 		r.needs = slices.DeleteFunc(r.needs, func(n need) bool {
 			c := n.cursor
 			met := c.stopped || n.to <= c.committed || complete
@@ -89,14 +89,14 @@ func (f *Fetcher) pursueVouchers() {
 			f.post(func() { r.done(Vouched{r.got, r.short}) })
 			return true
 		}
-		f.pursue(r)
+		r.pursue(f)
 		return false
 	})
 }
 
 // pursue has newer sources send the uncommitted events too, but only once the others will
 // not do. Most are spares that are gone by then.
-func (f *Fetcher) pursue(r *voucherRequest) {
+func (r *voucherRequest) pursue(f *Fetcher) {
 	able := len(r.got)
 	for _, s := range f.active {
 		if r.has(s) || slices.ContainsFunc(r.needs, s.cannotVouch) {
@@ -109,8 +109,8 @@ func (f *Fetcher) pursue(r *voucherRequest) {
 	}
 	now := f.loop.Now()
 	if r.stuck || f.choice.insists(now) {
-		f.giveUpPatch(r, now)
-	} else if enough := f.patchUp(r, f.witnesses()-able); enough && !r.overdue {
+		r.giveUpPatch(now)
+	} else if enough := r.patchUp(f, f.witnesses()-able); enough && !r.overdue {
 		return
 	}
 	for _, s := range f.active {
@@ -168,9 +168,9 @@ func (s *source) sendReceipts(a ask, lanes []*wire.FeedReceipt) {
 }
 
 // forgetAsks has whatever a source owes asked for anew, of it or of others.
-func (f *Fetcher) forgetAsks(s *source) {
+func (s *source) forgetAsks() {
 	s.asked = nil
-	for _, r := range f.vouchers {
+	for _, r := range s.fetcher.vouchers {
 		if r.asked[s.id] = false; r.patch.awaits(s) {
 			r.patch = patch{}
 		}
@@ -199,7 +199,7 @@ func (s *source) vouched(answer *wire.FeedVoucher) error {
 }
 
 // complete reports whether the request has f+1 vouchers for each offset, which are then all in got. It checks their signatures only then, together.
-func (f *Fetcher) complete(r *voucherRequest) bool {
+func (r *voucherRequest) complete(f *Fetcher) bool {
 	all := r.got
 	if len(all) < f.witnesses() {
 		if all = r.patched(f.witnesses()); all == nil {
