@@ -60,6 +60,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [eighth-at-full-size](decisions/eighth-at-full-size.md) | Stores' links are the wall, and half of what they sent was not needed |
 | [full-size](decisions/full-size.md) | Stores shorten the gap between blocks, and a waiting broker holds only floods |
 | [standing-orders](decisions/standing-orders.md) | Peers forward a stream that its relay withholds |
+| [late-copies](decisions/late-copies.md) | A late store gets its copy from the relay, and once |
 | [choosing-relays](decisions/choosing-relays.md) | A member's relays compare their times |
 | [last-build](decisions/last-build.md) | The manual gives one build's figures, and these are all its runs on one machine |
 | [earlier-figures](decisions/earlier-figures.md) | Figures of earlier builds |

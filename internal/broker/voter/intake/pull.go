@@ -65,6 +65,7 @@ type puller struct {
 	pulls    map[batch.Ref]*search
 	room     int                 // for pulls of ordered bundles at once
 	queueing time.Duration       // on this member's own links, which any answer must wait for
+	crowded  bool                // its stores' links are full, so a pull could only take room from something else
 	narrow   trail               // how long f+1 peers have lately been bringing one bundle
 	answered time.Time           // when a pull last brought a bundle
 	gaps     wire.PerMember[int] // pulls of unordered bundles, by member
@@ -108,10 +109,20 @@ func (p *puller) lag() time.Duration {
 // reluctance returns how long to wait for a relay while pulls meet even a short queue. The backlog of
 // only f members can fill the links, and pulling its bundles too would take all the room that is spare.
 func (p *puller) reluctance() time.Duration {
-	if least := p.quickest(); least > p.cfg.LeastDelay()/4+queuedPull && p.cfg.Loop.Now().Sub(p.answered) < maxGrace {
+	if least := p.quickest(); p.cfg.Loop.Now().Sub(p.answered) < maxGrace && least > p.cfg.LeastDelay()/4+queuedPull {
 		return min(4*least, slowPull)
 	}
 	return 0
+}
+
+// patience is how long any relay is waited for. The time of a pull is a sign too, which serves while few members send.
+// Crowded stores wait no longer than slow pulls can make them, since a liar's relay may be as late as it is allowed.
+func (p *puller) patience() time.Duration {
+	patience := min(max(2*p.queueing, 2*p.lag(), p.reluctance()), maxPatience)
+	if p.crowded {
+		return max(patience, slowPull)
+	}
+	return patience
 }
 
 // fitRoom takes the time of a pull that brought its bundle.
@@ -335,10 +346,4 @@ func (rs *relays) lag() time.Duration {
 	}
 	most := min(len(cluster.Stores(rs.cfg.Self))/2+1, len(stores))
 	return min(quorum.Reached(cluster.Witnesses(), members), quorum.Reached(most, stores))
-}
-
-// reviewPatience takes the time of a pull for a sign too, which serves while few members send.
-func (in *Intake) reviewPatience() {
-	in.puller.queueing = in.relays.lag()
-	in.backlog.late.patience = min(max(2*in.puller.queueing, 2*in.puller.lag(), in.puller.reluctance()), maxPatience)
 }
