@@ -130,3 +130,17 @@ func TestABusyLaneGainsOnSlowReadsAsQuietOnesDo(t *testing.T) {
 		}
 	}
 }
+
+func TestADebtThatWasMadeAtASmallShareIsPaidAtTheNextOne(t *testing.T) {
+	r := newRig(t, Config{})
+	r.append(1000, 0)
+	p, a := r.reader(1), r.feed.accountOf(1)
+	a.sending.SetLimitAt(r.Now(), 1<<20)
+	a.spend(30 << 20)
+	if p.subscribe(plenty, 0); p.lastPart() != nil {
+		t.Fatal("its member was not in debt")
+	}
+	if r.RunFor(2 * statusPeriod); p.lastPart() == nil {
+		t.Errorf("it still waits, with a share of %.0f bytes a second", a.sending.Limit())
+	}
+}
