@@ -48,7 +48,7 @@ The case is a simulated loss of power for 7 s beside two liars, two narrow store
 
 No run lost a lane. What still crosses in vain is what a source had gathered for an owner that then left it. The last row avoids that, but its lanes wait a round trip to the voter and the siblings for each read, so it lost. `8ff9766b` has it on a later build.
 
-With that day's race among sources, ration and even homes as well, `1a7462f6` was level after 16.6 and 16.3 s on seeds 1 and 2.
+With that day's race among sources, ration and even homes as well, `1a7462f6` was level after 16.6, 16.3 and 16.6 s, and lost no lane. That case's machines could be level in about 15.
 
 In the first 4 s after an outage of 5 s, workers handled 3.4 and 2.5 s of load, against 3.1 and 2.0. The simulator shows only 0.5 s of the 2.5 s without delivery.
 
@@ -65,7 +65,7 @@ These are single runs on 268 machines, of a build that also had that day's chang
 | From the first acknowledgement after a loss of power, until delivery passed the load | 2.5 s | 1.2 s |
 | Usual again after | 14.5 s | 17.2 s |
 
-The liars' stores no longer gathered or swept. **The goal of 10 s was still missed.** Two seconds after the restart, the ration held relays to 0.7 MB/s each, and delivery ran out of events. On the worst day nothing was delivered for 3 s after every server was killed. That was before any block: voters spent over 2 s executing again the 280 to 430 blocks since their checkpoints.
+The liars' stores no longer gathered or swept. On the second cluster's own hosts, `501efc81` was never level, and that build without its moves between homes was after 11.7 s. **The goal of 10 s was still missed.** Two seconds after the restart, the ration held relays to 0.7 MB/s each, and delivery ran out of events. On the worst day nothing was delivered for 3 s after every server was killed. That was before any block: voters spent over 2 s executing again the 280 to 430 blocks since their checkpoints.
 
 ### Beside a group on time
 

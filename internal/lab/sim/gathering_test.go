@@ -1,12 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
 // sentByStores returns the bytes that all stores have sent on one channel.
@@ -23,28 +23,31 @@ func (l *load) sentByStores(channel string) (bytes float64) {
 	return bytes
 }
 
-// Half of what a member of two stores delivers must cross between them. Each worker takes from two members of the four.
+// Half of what a member of two stores gathers crosses between them. Three of the seven send a worker its lanes, and one more may stand by.
 func TestALateLaneCrossesBetweenStoresOnlyWhereItIsServed(t *testing.T) {
 	t.Parallel()
 	script := func(l *load, rate int) []figure {
-		sent := func() (delivered, crossed float64) {
-			return l.sentByStores(delivery.Channel.Name), l.sentByStores(storelink.LiveChannel.Name) + l.sentByStores(storelink.BulkChannel.Name)
+		crossed := func() float64 {
+			return l.sentByStores(storelink.LiveChannel.Name) + l.sentByStores(storelink.BulkChannel.Name)
 		}
 		for member := range l.brokers {
 			l.addWorker(l.groups[0], wire.MemberID(member), 3*time.Second)
 		}
 		l.phase(rate, 4*time.Second)
-		deliveredBefore, crossedBefore := sent()
+		before := crossed()
 		l.phase(rate, 4*time.Second)
-		delivered, crossed := sent()
+		gathering := 2 * (crossed() - before) / float64(4*rate*l.eventBytes)
 		behind := float64(l.behind()) / float64(rate)
 		for _, slow := range l.groups[0].workers {
 			slow.gone = true
 			slow.kill()
 		}
 		l.addWorkers(l.groups[0], 4)
-		return []figure{atLeast("s-behind", behind, 3), atMost("crossed/delivered", (crossed-crossedBefore)/(delivered-deliveredBefore), 0.55)}
+		return []figure{atLeast("s-behind", behind, 3), atMost("members-that-gather", gathering, 4.5)}
 	}
-	s := site{stores: 2, relays: 1, lanes: 16, producers: 4, eventBytes: 4 << 10, roundTrip: 4 * time.Millisecond, lateAfter: time.Second}
+	s := site{
+		characters: slices.Repeat([]character{sound}, 7), stores: 2, relays: 1, lanes: 16, producers: 4,
+		eventBytes: 4 << 10, roundTrip: 4 * time.Millisecond, lateAfter: time.Second,
+	}
 	overload{script: script, rate: 200, site: s}.require(t)
 }
