@@ -1,6 +1,6 @@
 # Each store gets the share that it can carry
 
-**Workers now [move by bytes](even-stores.md),** and are no longer turned away by lot. That entry also adds links.
+**Workers now [leave by bytes](even-stores.md),** and are no longer turned away by lot. That entry also adds links.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Even stores, and a share for a narrow link
 
-A member goes at the pace of its fullest store. The voter now deals workers out by bytes, and cuts a store that has a queue only down to what it has been seen to carry. In the simulator a member holds 4 to 8% more before its p99 breaks, and moves half as many streams beyond that. **With equal stores it delivers no more in an overload.**
+A member goes at the pace of its fullest store. The voter now cuts a store that has a queue only down to what it has been seen to carry, and moves a slow home's workers by their bytes. **It also evened out well homes for a while. That gained in the simulator, [did harm on real machines](#on-real-machines), and is gone.** The simulated figures below include it, unless they say otherwise.
 
 ## The problem
 
@@ -23,7 +23,7 @@ A queue says that a store is full, but not by how much. What it then carries say
 
 While half of a member's stores have queues, late timers cut no deeper either, a store may be silent for 600 ms in place of 300, and no stream flees for coming late.
 
-**The voter moves workers by bytes.** It knows each worker's home, and what is appended to its lanes. Twice a second it relieves homes that have a sixth more than their part. The home names the better one in a status, and the worker dials that before it leaves, so the source is never down and earns no fault. Workers that are idle at the member are spread apart from the rest. This replaced turning workers away by lot.
+**The voter moves workers by bytes.** It knows each worker's home, and what is appended to its lanes. Twice a second it relieves homes that are cut by a quarter or more, and have a sixth more than their part. The home names the better one in a status, and the worker dials that before it leaves, so the source is never down and earns no fault. This replaced turning workers away by lot.
 
 - No worker goes to a home that is later than its own. Workers leave a slow home by themselves, and my first form sent them back.
 - One that is behind stays with its spool, unless its home has half too much.
@@ -40,10 +40,10 @@ While half of a member's stores have queues, late timers cut no deeper either, a
 | One has 55% | Before | 1,320, 1,200, 1,260 | 1,501, 1,443, 1,559 | 393, 427, 384 |
 | | Even homes and measured cuts | 1,260, 1,320, 1,440 | 1,610, 1,533, 1,608 | 219, 191, 200 |
 | | And none to a later home | 1,380, 1,320, 1,380 | 1,621, 1,528, 1,624 | 178, 234, 194 |
-| | **And cuts from 1.25 times the middle, not 2.5** | 1,380, 1,320, 1,380 | | |
+| | **And cuts from 1.25 times the middle, not 2.5** | 1,320, 1,380, 1,380 | 1,566, 1,569, 1,610 | 181, 183, 167 |
 | | The same, from 10 ms | 1,440, 1,320, 1,380 | | |
 
-The narrow member has 92.5% of the links, and holds 88% of what the equal one does. It held 85%. The last two rows were shorter runs. I kept 20 ms because real stores' round trips swell by several ms under any load.
+The narrow member has 92.5% of the links, and holds 88% of what the equal one does. It held 85%. The last row was a shorter run. I kept 20 ms because real stores' round trips swell by several ms under any load.
 
 These single runs had a step to a fixed load, with only outward links bound. They are what each part does alone.
 
@@ -55,13 +55,26 @@ These single runs had a step to a fixed load, with only outward links bound. The
 
 So even homes alone do harm beside a narrow link. Moving workers that were behind took the second row to 1,884. Commit `6b6905c0` has the wait as a strain.
 
+`BenchmarkAPowerLossBesideLiarsAndSlowHosts` was level after 24.8 and 34.9 s before, and 19.5 and 21.1 with these changes and [checkpoints that wait together](../bugs/brokers/checkpoints-waited-in-turn.md). Those are seeds 1 and 2.
+
+## On real machines
+
+These were single runs on 268 machines, together with new rules for workers' sources. Homes were even: at 400,000 events/s one member's sent 27 to 38 MB/s, and another's 47 to 82. But workers now swapped sources 2.3 times a second each, and the voter chased that. It ordered 1,263 moves in 20 steady seconds, and 11,067 on the worst day. Each move of a source that is reading begins its lanes and their reads again.
+
+**After a loss of power, the cluster was usual in 17.2 s with the evening, and in 11.7 s with no moves at all.** The simulator had not shown that, since its workers then kept their sources.
+
+So only a slow home loses workers, and all that are connected to it count alike, reading or not. Commit `4f3cd818` has the evening as it ran. Commit `9ed2cdb3` has a calmer one, which averages over 10 s and mostly moves idle workers. It has not run on real machines.
+
+Streams moved 572 times in the run without moves of workers, against 1,009 for `501efc81`, which was behind for longer.
+
 ## What it costs
 
-Each store makes ten calls a second to each sibling, and asks the kernel about each of its connections as often. A moved source begins its lanes again. A member whose homes differ by less than 1 MiB/s moves nobody, so a light load has no moves but for dozens of workers at one home.
+Each store makes ten calls a second to each sibling, and asks the kernel about each of its connections as often. A moved source begins its lanes again.
 
 ## What remains
 
 - **There are still three measures of lateness.** A wait covers processors too, but real round trips vary by more than the 1.2 ms of late timers at which a crowded store already holds up its member's p99. Such a store is still cut to nothing while its siblings have room.
+- Well homes get their workers by lot, and one that comes back late from an outage gets only new ones.
 - Beyond the wall, links were already 85 to 90% full, and a third of that was for sources that workers had just changed. Evenness cannot win that back.
 - Streams are whole, and stores have four or five each, so they stay up to a quarter apart.
 - A cut share is given back in time even if the link is still narrow, at most once in half a minute in the end.

@@ -26,7 +26,7 @@ var scales = map[string]map[string]string{
 	"client/fetch":        {"maxBase": "/ 8", "narrowBase": "/ 8"},
 	"broker/store":        {"deepQueue": "/ 32"},
 	"broker/store/home":   {"maxGathering": "/ 32"},
-	"broker/voter/homes":  {"idleLoad": "/ 32", "leastExcess": "/ 32"},
+	"broker/voter/homes":  {"idleLoad": "/ 32"},
 	"broker/voter/sweep":  {"maxWindow": "/ 32", "leastRate": "/ 64"},
 	"broker/voter/intake": {"maxAhead": "/ 16", "idleLoad": "/ 32", "idleEmbeddedLoad": "/ 32"},
 	"broker/feed": {

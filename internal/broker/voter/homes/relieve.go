@@ -13,28 +13,29 @@ import (
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
-// Workers choose homes by lot, or take the first that is up, and the fullest home's link sets its member's pace.
-// So the voter deals them out by the bytes of their lanes. How fast a worker reads plays no part.
+// The voter moves workers off a home whose share is cut, by the bytes of their lanes. How fast a worker reads plays no part, and
+// nor does whether it reads here just now, which changes several times a second. Well homes are left as uneven as they are,
+// since a move begins a source's lanes again. See journal/decisions/even-stores.md.
 
 const (
-	evenEvery = 500 * time.Millisecond
+	relieveEvery = 500 * time.Millisecond
 	// A lane's traffic is averaged over about trafficSpan.
 	trafficSpan = 4 * time.Second
-	// A worker counts for idleLoad bytes a second beyond that, so that workers are spread before a backlog flows.
+	// A worker counts for idleLoad bytes a second beyond that.
 	idleLoad = 128 << 10
-	// A home may have so much more than its part: evenEnough of it, and at a full share at least leastExcess bytes a second.
-	evenEnough, leastExcess = 1.0 / 6, 1 << 20
+	// Any store of a full member may be cut by a tenth. From leastCut percent, a home may have only evenEnough more than its part.
+	leastCut, evenEnough = 25, 1.0 / 6
 	// One with farTooMuch times its part moves even workers that are behind.
 	farTooMuch = 1.5
-	// A home that is later than the fullest by more than asLate gets none of its workers, since they would only leave it again.
+	// A home that is later than the slow one by more than asLate gets none of its workers, since they would only leave it again.
 	asLate = 20
 	// A worker counts at its new home for moveTakes, whether or not it has come, and is then left alone until settleFor.
 	moveTakes, settleFor = 2 * time.Second, 10 * time.Second
 	maxMoves             = 64 // at one time
 )
 
-// evening is what the voter keeps to deal out workers.
-type evening struct {
+// relief is what the voter keeps to move workers.
+type relief struct {
 	traffic lane.Table[float64] // bytes a second
 	at      time.Time
 	moves   map[wire.WorkerID]move
@@ -45,7 +46,7 @@ type move struct {
 	at time.Time
 }
 
-// pile is some of a home's workers, and their bytes a second.
+// pile is a home's workers, and their bytes a second.
 type pile struct {
 	*served
 	lateness uint32
@@ -58,36 +59,38 @@ type weighed struct {
 	load float64
 }
 
+func (h *served) slow() bool { return h.cut >= leastCut }
+
 func (h *served) share() float64 { return max(1-float64(h.cut)/100, 1e-3) }
 
 func (p *pile) level(more float64) float64 { return (p.load + more) / p.share() }
 
 func byLevel(a, b *pile) int { return cmp.Compare(a.level(0), b.level(0)) }
 
-// evenOut follows the latest block, and leaves any moves to be sent with it.
-func (v *Homes) evenOut() {
+// relieve follows the latest block, and leaves any moves to be sent with it.
+func (v *Homes) relieve() {
 	if len(v.homes) < 2 || v.cfg.Stores == nil {
 		return
 	}
-	e, now := &v.evening, v.cfg.Loop.Now()
+	e, now := &v.relief, v.cfg.Loop.Now()
 	for i := range v.latest.Grown {
 		g := feed.GrowthBy(&v.latest.Grown[i])
 		e.traffic.Set(g.Lane, e.traffic.Get(g.Lane)+float64(g.Cost)/trafficSpan.Seconds())
 	}
-	if now.Sub(e.at) < evenEvery {
+	if now.Sub(e.at) < relieveEvery {
 		return
 	}
 	e.age(now)
-	// Those that are idle here are spread apart from the rest, so that each is well placed when it begins to read.
-	for _, reading := range []bool{true, false} {
-		piles := v.piles(reading)
-		for n := 0; n < maxMoves && e.moveOne(piles); n++ {
-			v.cfg.Loop.Measures().Changed(now, measure.MovedWorker, "that evens out the homes")
-		}
+	if !slices.ContainsFunc(v.homes, (*served).slow) {
+		return
+	}
+	piles := v.piles()
+	for n := 0; n < maxMoves && e.moveOne(piles); n++ {
+		v.cfg.Loop.Measures().Changed(now, measure.MovedWorker, "its home is slow")
 	}
 }
 
-func (e *evening) age(now time.Time) {
+func (e *relief) age(now time.Time) {
 	left := math.Exp(-now.Sub(e.at).Seconds() / trafficSpan.Seconds())
 	maps.DeleteFunc(e.traffic, func(_ wire.TopicID, lanes []float64) bool {
 		for i := range lanes {
@@ -100,8 +103,8 @@ func (e *evening) age(now time.Time) {
 }
 
 // piles leaves out homes of earlier releases, which give no address.
-func (v *Homes) piles(reading bool) (piles []*pile) {
-	e, of, stores := &v.evening, map[*served]*pile{}, v.cfg.Stores()
+func (v *Homes) piles() (piles []*pile) {
+	e, of, stores := &v.relief, map[*served]*pile{}, v.cfg.Stores()
 	for _, h := range v.homes {
 		if i := slices.IndexFunc(stores, func(c *wire.StoreCondition) bool { return c.Address == h.address }); i >= 0 {
 			of[h] = &pile{served: h, lateness: stores[i].Lateness}
@@ -111,7 +114,7 @@ func (v *Homes) piles(reading bool) (piles []*pile) {
 	for _, id := range slices.Sorted(maps.Keys(v.present)) {
 		h := v.present[id]
 		w, live := v.latest.Workers.Get(id)
-		if !live || of[h] == nil || reading != (h.wants[id] != nil) {
+		if !live || of[h] == nil {
 			continue
 		}
 		load := float64(idleLoad)
@@ -128,8 +131,8 @@ func (v *Homes) piles(reading bool) (piles []*pile) {
 	return piles
 }
 
-// moveOne relieves the fullest home that has too much, and can be relieved. It reports whether there was one.
-func (e *evening) moveOne(piles []*pile) bool {
+// moveOne relieves the fullest slow home that has too much, and can be relieved. It reports whether there was one.
+func (e *relief) moveOne(piles []*pile) bool {
 	var load, shares float64
 	for _, p := range piles {
 		load, shares = load+p.load, shares+p.share()
@@ -137,7 +140,7 @@ func (e *evening) moveOne(piles []*pile) bool {
 	slices.SortStableFunc(piles, byLevel)
 	for _, from := range slices.Backward(piles) {
 		part := load * from.share() / shares
-		if from.load <= part*(1+evenEnough) || from.cut == 0 && from.load < part+leastExcess || len(from.movable) == 0 {
+		if !from.slow() || from.load <= part*(1+evenEnough) || len(from.movable) == 0 {
 			continue
 		}
 		to, w, i := bestMove(from, piles)
