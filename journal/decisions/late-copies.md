@@ -9,7 +9,7 @@ On 268 machines the wall is the stores' links, in and out together. At 750,000 e
 | Most honest ones | 85 to 101 | 10 to 21 | They pulled what was still queued in a relay's socket, and got both |
 | The one that trailed | 37 to 67 | 19 to 76 | Its grants fell, a relay queued no more for it than it granted, and so skipped the rest |
 
-Framing is not worth working on: stores took in 1,065 bytes for each event of 1,024. Nor is what producers send again when they move. At the wall they sent 826 MB/s, and 825 were needed.
+Framing is not worth working on: stores took in 1,065 bytes for each event of 1,024. Nor is what producers send again when they move. Relays sent on 0.04% more events than were acknowledged at the wall, and 0.4% more on the worst day, with its 18,000 moves.
 
 ## The design
 
@@ -39,7 +39,7 @@ So the gain is about 4%, and here the wait for crowded stores brings nearly all 
 
 On 268 machines, a build with the probe and without the wait for crowded stores pulled 3.9 MB/s a store at 800,000 events/s, and 5.5 to 6.9 beside liars. It had other changes too, and other hosts.
 
-Nothing changes while sockets have room, but that a relay asks the kernel once for each MiB that it sends. I did not time that.
+Nothing changes while sockets have room, but that a relay asks the kernel once for each MiB that it sends. At 2,000 events/s with stores, on three starved cores, relays took 69, 90 and 83 µs an event, against 72, 86 and 89 in turn. It was not measured across sites, or with tiny events.
 
 ## What lost
 
@@ -49,6 +49,10 @@ Nothing changes while sockets have room, but that a relay asks the kernel once f
 | The broker tells the relay to skip at half its patience, before it pulls (`82d1f2a4`) | 1,032, 1,107, 1,088 and 1,249 events/s in four cases, against 1,049, 1,114, 1,080 and 1,261 |
 | Producers overflow from a full relay to another member's that invites them (`27cd8578`) | With only relays' links limited, and four relays for each of seven uneven members, it carried all of an offer of 85% of those links, where 70% got through before. It took about 30 moves a second, and failed four tests by moving producers while the whole cluster was full. It was not finished, since relays' links turned out not to be the wall |
 | Relays send fewer than seven copies, and stores forward the rest (on paper) | It moves bytes from the links that have room to those that have none |
+
+## What is left
+
+A member's relays carry very uneven loads, from none to twice an even share, since those on slow hosts [hand producers over](choosing-relays.md). One stream can then be half of what a store takes in. In the first second of a load, a relay on such a host sent only 9,400 of its 15,000 events, and it had given its producers away only after five seconds. I changed neither, since quicker hand-overs have herded before.
 
 ## What I got wrong
 
