@@ -14,11 +14,12 @@ Stores' links are [the wall](eighth-at-full-size.md), in and out together. Worke
 
 | Rule | It replaces | Why no f brokers can spoil it |
 |---|---|---|
-| The standby has the worker's lanes open past any end. Its home gathers them, and it earns as an owner does. After the usual patience, one message subscribes it from the first unverified event | The standing spare and its 30 s | A liar that stands by costs half a patience. It then stays until it is found silent, and is not chosen again |
+| The standby has the worker's lanes open past any end. Its home gathers them, and it earns as an owner does. One message subscribes it from the first unverified event, after eight times the usual wait for copies. That is at least 3 ms, and at most the patience | The standing spare and its 30 s | A liar that stands by costs half a patience. It then stays until it is found silent, and is not chosen again |
 | No broker stands by that says it is delayed, and none while most do | | That only takes the standby away, and needs an honest broker's word |
 | A spare goes after 100 ms without a holdup, or the source that lags then. A trial lasts 300 ms only while some source may be silent | The stay of 2 s, the dropping of laggards, and the dropping of spares on a filling link | One that sends nothing, or keeps a voucher, is still found out |
 | A dropped source's receipts are kept, and a commit takes the fewest vouchers that give each offset f+1. Groups have always accepted that | The stay for the next commit, outside a race | If one does not come, a spare sends the events again, as before |
 | An idle broker is added only if its answer came within 12 ms of its quickest | | A liar can rule out only itself |
+| While most brokers are delayed, and by over 80 ms, a consumer behaves as in a backlog. Only [a race](racing-sources.md) or a standstill adds a source | | It takes an honest broker's word |
 | Until a wait is stuck there are at most 2f+1 sources. A laggard makes way for another | The exception for spares with a clean record | f+1 of those are honest |
 
 ## What it gained
@@ -39,25 +40,43 @@ Stores' links are [the wall](eighth-at-full-size.md), in and out together. Worke
 
 **Seven workers on real feeds,** in `BenchmarkCopies` and `BenchmarkSpells`, for three seeds. A lane that was not open takes 30 ms to begin. Figures are copies, and the p99 of an event's wait in ms.
 
-| Brokers | Before | Standby | Cold, in the first build |
-|---|---|---|---|
-| Each stops for 0.1% of the time | 4.00, 0.7 | 3.01, 0.7 | 3.01, 0.7 |
-| For 2% | 4.04, 0.7 | 3.13, 16 | 3.12, 31 |
-| For 15% | 4.79, 30 | 4.07, 41 | 3.87, 60 |
-| For 5%, and two withhold | 4.18, 5 | 3.37, 24 | 3.40, 46 |
-| The same, and two drip | 4.32, 18 | 3.36, 23 | 3.33, 51 |
-| The same, and two forge | 4.29, 4 | 3.35, 21 | 3.29, 46 |
-| Each lags for a tenth of the time | 4.03, 19 | 3.06, 27 | 3.06, 31 |
-| For three tenths | 4.05, 49 | 3.15, 43 | |
-| The same, and all say that they are delayed, so that none stands by | 4.10, 50 | 3.13, 44 | |
-| A tenth, and two withhold | 4.04, 15 | 3.08, 30 | 3.08, 34 |
-| A tenth, delayed, and two drip | 4.04, 29 | 3.06, 36 | |
+| Brokers | Before | Standby | The same, always after 20 ms | Cold, in the first build |
+|---|---|---|---|---|
+| Each stops for 0.1% of the time | 4.00, 0.7 | 3.01, 0.7 | 3.01, 0.7 | 3.01, 0.7 |
+| For 2% | 4.04, 0.7 | 3.26, 4 | 3.13, 16 | 3.12, 31 |
+| For 15% | 4.79, 30 | 4.16, 39 | 4.07, 41 | 3.87, 60 |
+| For 5%, and two withhold | 4.18, 5 | 3.35, 14 | 3.37, 24 | 3.40, 46 |
+| The same, and two drip | 4.32, 18 | 3.35, 19 | 3.36, 23 | 3.33, 51 |
+| The same, and two forge | 4.29, 4 | 3.43, 6 | 3.35, 21 | 3.29, 46 |
+| Each lags for a tenth of the time | 4.03, 19 | 3.05, 19 | 3.06, 27 | 3.06, 31 |
+| For three tenths | 4.05, 49 | 3.14, 41 | 3.15, 43 | |
+| The same, and all say that they are delayed, so that none stands by | 4.10, 50 | 3.15, 44 | 3.13, 44 | |
+| A tenth, and two withhold | 4.04, 15 | 3.16, 34 | 3.08, 30 | 3.08, 34 |
+| A tenth, delayed, and two drip | 4.04, 29 | 3.11, 36 | 3.06, 36 | |
 
-The longest wait for vouchers fell from 90 to 290 ms to 95 to 180. Seven workers whose link had room for only 2.8 copies for a second waited for up to 100 ms, where they had waited for 388.
+The longest wait for vouchers was 90 to 290 ms, and is 95 to 120. Seven workers whose link had room for only 2.8 copies for a second waited for up to 100 ms, where they had waited for 388.
+
+## On 268 machines
+
+These are single runs. The second cluster had the other changes of that day too, and its hosts lost 55 to 66 cores where the first's lost 31 to 41. Its standby always waited for the whole patience, and it lacked the rule for 80 ms. A copy is 10.7 MB/s from each store at 400,000 events/s.
+
+| Events a second | Build | A store's MB/s to workers | To siblings | The mean wait for copies, ms | Waits over 32 ms | p50 / p99 |
+|---|---|---|---|---|---|---|
+| 400,000 | Before, on the first cluster | 46 | 37 | 3.0 | 0.1% | 51 / 73 |
+| | Standby | 37 | 37 | 6.9 | 1.7% | 45 / 82 |
+| | Cold | 35 | 31 | 7.5 | 3.3% | 50 / 99 |
+| 600,000 | Before | 73 | 60 | 5.7 | | |
+| | Standby | 56 | 59 | 9.7 | | |
+| 800,000 offered | Before, which delivered 750,000 | 91 | 97 | 91 | | |
+| | Standby, which delivered 800,000 | 93 | 93 | 116 | | |
+
+So below the wall a worker takes 3.5 copies, and a store's links carry 5 to 7% less in all. The cold build saves another 8%, and doubles the long waits. Its acknowledgements were slower too, so most of its p99 is not its own. The standby stays, since it goes anyway once brokers are delayed. Beside liars at the wall the two delivered the same.
+
+**At the wall the copies were back at 4.4.** No broker stood by, but each worker took another that had the block two or three times a second, while its events waited 116 ms for their copies all the same. The brokers' answers were prompt often enough. Hence the rule for 80 ms. In the simulator, with links a quarter too narrow for 3 s, it halved the changes and saved 3 to 4% of the bytes, at the same p99. That case is too far past its wall to show more.
 
 ## The prices
 
-- **A pause of one source now costs the patience and a round trip,** where the fourth copy hid it. That is 20 ms or more, for the events of its first 20 ms.
+- **An event waits for the slowest of three sources, and not the third of four.** That adds 2 to 4 ms to the mean on crowded hosts. A pause of one source costs 3 to 20 ms or more and a round trip, where the fourth copy hid it.
 - A consumer whose f+1 sources all fall behind together hears of it only by statuses, after about a second. That took f+2 before, at a worker with stores.
 - Where brokers stop for 15% of the time, a worker starts a source 1.3 times a second, and not 0.5 times.
 - A commit after a change of source has one more voucher, so voters check one more signature. A worker keeps to as many as a group takes without charging for padding, which is four changes with seven members.
@@ -69,7 +88,8 @@ Their code is on the branch `lost/spare-knobs`, with switches.
 | Option | Result |
 |---|---|
 | The standby sends its heights, so that the worker knows that it is ahead | Not built. That is a frame for each block, and packets cost more than their bytes. To subscribe it blindly takes no longer |
-| The standby is added after the spread, with no floor of 20 ms | A p99 of 6 ms for 16 where brokers stop for 2%, and the same on crowded hosts. A forger that is 12 ms late was no longer convicted |
+| The standby always waits for the patience | `TestStoresThatAllFreezeBrieflyHardlyLengthenTheTail` had a p99 of 17 ms over the median, against 4 |
+| It comes early without stores too | A forger that is 12 ms late was no longer convicted |
 | A spare stays for 30 ms, or for 300 | 3.79 and 4.34 copies where brokers stop for 15%, against 3.90 |
 | A worker may start only one or two sources a second | Where all say that they are delayed, the p99 was 285 and 176 ms, against 64 |
 | No start of a broker that has been late for a quarter of the time | 238 ms against 44 |

@@ -156,6 +156,21 @@ func TestAWorkerAddsNoBrokerWhoseAnswersQueue(t *testing.T) {
 	}
 }
 
+func TestWhileMostBrokersAreFarBehindAWorkerDoesNotChaseTheLeastLate(t *testing.T) {
+	for stating, chases := range map[int]bool{2: true, 4: false} {
+		r, c := delayedWorker(t)
+		for _, b := range r.brokers[:stating] {
+			b.misstate = func(s *wire.FeedStatus) { s.Delay = int64(2 * fullDelay) }
+		}
+		r.flow(time.Second, 0)
+		added := c.added()
+		r.lagBy(100*ms, c.active[0].id)
+		if r.flow(time.Second, 0); (c.added() > added) != chases {
+			t.Errorf("with %d that say so, it added %d sources", stating, c.added()-added)
+		}
+	}
+}
+
 func TestAmongBrokersOfTheSixthReleaseALateSourceGetsASpareAsSoon(t *testing.T) {
 	r := newRig(t, setup{})
 	r.beOfTheSixthRelease()
