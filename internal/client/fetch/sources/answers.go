@@ -9,9 +9,10 @@ import (
 type Answers struct {
 	// PromptAt is when one last came that had met no queue.
 	PromptAt time.Time
+	// Least is the time that the quickest took.
+	Least time.Duration
 
 	askedAt time.Time
-	least   time.Duration
 }
 
 // Ask says that a question has just gone.
@@ -20,7 +21,7 @@ func (a *Answers) Ask(now time.Time) { a.askedAt = now }
 // Note takes the answer to it.
 func (a *Answers) Note(now time.Time) {
 	took := now.Sub(a.askedAt)
-	if a.least = min(cmp.Or(a.least, took), took); took <= a.least+shortQueue/2 {
+	if a.Least = min(cmp.Or(a.Least, took), took); took <= a.Least+shortQueue/2 {
 		a.PromptAt = now
 	}
 }
