@@ -65,6 +65,8 @@ These were single runs on 268 machines, together with new rules for workers' sou
 
 So only a slow home loses workers, and all that are connected to it count alike, reading or not. Commit `4f3cd818` has the evening as it ran. Commit `9ed2cdb3` has a calmer one, which averages over 10 s and mostly moves idle workers. It has not run on real machines.
 
+As it now is, and with those new rules for sources, the narrow case holds 1,380, 1,440, 1,440 and delivers 1,666, 1,625, 1,600 beyond. With the first evening it had 1,620, 1,260, 1,260 and 1,703, 1,665, 1,685, a few commits earlier.
+
 Streams moved 572 times in the run without moves of workers, against 1,009 for `501efc81`, which was behind for longer.
 
 ## What it costs
