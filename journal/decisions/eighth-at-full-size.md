@@ -74,3 +74,31 @@ Loads were far from even, too. One member's stores took between 34 and 222 MB/s 
 | A worker has three copies | | | 39 / 55 | |
 
 The mean event had waited 6.7 ms in its producer, and 0.8 at its relay. A store's write and sync took about 2.4 ms, and a bundle mostly waited for the one before.
+
+## The second cluster: every cure at once, and three taken out in turn
+
+It ran `adf0dc5c`, which merged the first forms of all the cures, with 55 to 66 cores stolen. That commit is in the history, and not in the tree. Each figure is one run, and no run lost an event or a lane.
+
+| Run | Result |
+|---|---|
+| 400,000 events/s | 45 / 82, against a limit of 25 / 40. The first two seconds had a p99 of 553 and 384 |
+| The same with no standby | 50 / 99. It saved a fifth of the siblings' bytes, and nothing at the wall |
+| A ramp, with no liar | 800,000/s held, and the peak was about 980,000 |
+| `ramp-liars.toml` | About 760,000/s at the wall, and never under 644,000 there. The group's backlog reached 970,000 |
+| `worst.toml` | **All 64 million events were acknowledged and delivered, with no lane lost, for the first time. It still failed,** since it drained at only 550,000 to 650,000/s. It was usual 18 s after the rush, and not within 20 s of the freeze or the kill |
+
+`power.toml` then ran four times:
+
+| Build, in this order | Handled a second, while behind | Usual after |
+|---|---|---|
+| Every cure | 380,000 to 580,000 for six seconds, and then 700,000 | 17.2 s |
+| `501efc81` | About 445,000 | **Never.** 450,000 events were undelivered at the end |
+| Every cure but the ration | 15,000 to 224,000 for three seconds, and then about 700,000. The backlog reached 2 million | 15.6 s |
+| Every cure but the evening of homes | About 700,000 from the first second | **11.7 s** |
+
+Two stores' machines were reported to lack some links after the last run, and I do not know since when.
+
+- **The evening of homes had won in the simulator, and lost here.** It moved workers 2,657 times in that run, since it chased their changes of source. [It was taken out](even-stores.md).
+- **The ration dived just after an outage,** to 27,000 events/s, since it went by commits and there had been none.
+- **Workers swapped sources 2.3 times a second each.** At 800,000/s that brought the copies back up to 4.6, since a swap bought a second copy of what was already on its way.
+- The first second was as bad with `501efc81`, at 707. So the hosts decided that.
