@@ -19,7 +19,7 @@ Stores' links are [the wall](eighth-at-full-size.md), in and out together. Worke
 | A spare goes after 100 ms without a holdup, or the source that lags then. A trial lasts 300 ms only while some source may be silent | The stay of 2 s, the dropping of laggards, and the dropping of spares on a filling link | One that sends nothing, or keeps a voucher, is still found out |
 | A dropped source's receipts are kept, and a commit takes the fewest vouchers that give each offset f+1. Groups have always accepted that | The stay for the next commit, outside a race | If one does not come, a spare sends the events again, as before |
 | An idle broker is added only if its answer came within 12 ms of its quickest | | A liar can rule out only itself |
-| While most brokers are delayed, and by over 80 ms, a consumer behaves as in a backlog. Only [a race](racing-sources.md) or a standstill adds a source | | It takes an honest broker's word |
+| While most brokers are delayed, and by over 80 ms and four round trips, a consumer behaves as in a backlog. Only [a race](racing-sources.md) or a standstill adds a source | | It takes an honest broker's word |
 | Until a wait is stuck there are at most 2f+1 sources. A laggard makes way for another | The exception for spares with a clean record | f+1 of those are honest |
 
 ## What it gained
@@ -100,6 +100,7 @@ Their code is on the branch `lost/spare-knobs`, with switches.
 - **My first build was worse than the old one near the wall,** at 448 and 358 ms against 192 and 210. Workers changed sources up to three times a second, and each change cost more than the fourth copy had. I blamed the full links, and timed the answers. That helped, but the larger cause was a bug. While most brokers were delayed, a laggard left with a clean record, and was at once due another try.
 - A spare first went 100 ms after it came. Where all brokers stop for three quarters of the time, a worker then started eight sources a second. It now counts from the last holdup.
 - An overdue commit first had the newer source send everything again. On a full link that source was one of only f+1, so the lane stood still for a second. Its piece now stands until the commit is stuck.
+- No spare was first taken while all sources' frames queued. When a site came back and its neighbours' links filled, workers then stayed on those three, and `TestASitesReturnKeepsNoOtherMemberASecondLate` had a p99 of 1,035 ms. To add the standby regardless gave 688, but workers whose own link filled then waited 230 to 1,000 ms, and not 100. To take a broker that answers promptly gives 989 and 100. That test had 744 before this change and the race, and passes narrowly.
 - A status that came just after a question passed for a quick answer.
 
 ## What else is in a copy

@@ -74,11 +74,12 @@ func (l *lag) cover(now time.Time) bool {
 	}
 	f.choice.heldUpAt = now
 	f.reviewIn(l.gap / 2)
-	queued := quorum.Count(f.active, func(s *source) bool { return s.transit.Waited(now) }) // then the link may be about to fill
-	if queued >= f.witnesses() || now.Sub(f.choice.wokeAt) < l.gap/2 {
+	if now.Sub(f.choice.wokeAt) < l.gap/2 {
 		return true
 	}
-	if s := f.standby.idle(); s != nil && l.makeRoomFor(s, now) {
+	// Either the consumer's link is then about to fill, or its sources' are. Only a prompt answer tells which.
+	queued := quorum.Count(f.active, func(s *source) bool { return s.transit.Waited(now) }) >= f.witnesses()
+	if s := f.standby.idle(); s != nil && !queued && l.makeRoomFor(s, now) {
 		f.try(s, stoodBy)
 	}
 	if now.Before(f.standby.nextSpareAt(l.gap)) {
