@@ -39,7 +39,9 @@ So the gain is about 4%, and here the wait for crowded stores brings nearly all 
 
 On 268 machines, a build with the probe and without the wait for crowded stores pulled 3.9 MB/s a store at 800,000 events/s, and 5.5 to 6.9 beside liars. It had other changes too, and other hosts.
 
-Nothing changes while sockets have room, but that a relay asks the kernel once for each MiB that it sends. At 2,000 events/s with stores, on three starved cores, relays took 69, 90 and 83 µs an event, against 72, 86 and 89 in turn. It was not measured across sites, or with tiny events.
+Nothing changes while sockets have room, but that a relay asks the kernel once for each MiB that it sends. At 2,000 events/s with stores, on three starved cores, relays took 69, 90 and 83 µs an event, against 72, 86 and 89 in turn. It was not measured with tiny events.
+
+When a lost site comes back to full links, as in `TestASitesReturnKeepsNoOtherMemberASecondLate`, the others' worst second had a p99 of 1,035, 698, 749 and 568 ms on four seeds, against 801, 953, 1,213 and 1,049 without these changes. So that goal of a second is met by most seeds and not all, before and after. The test's own seed is the first. It failed when this landed, and a later change in the choice of sources took it to 989.
 
 ## What lost
 
