@@ -80,12 +80,21 @@ func (s *secrets) addKeyVandal() {
 			s.submit(c, s.publication(cluster, m, entries), func() {
 				r.result.Fired["topic key flooded"]++
 				// A disaster may give up what was counted.
-				if applied++; applied > publicationsBurst+int(r.Elapsed()/publicationsEvery) && r.result.Fired["disaster"] == 0 {
+				if applied++; applied > publicationsAllowed(cluster, m, r.Elapsed()) && r.result.Fired["disaster"] == 0 {
 					r.violate(SoundKeys, "member %d published %d times in %v", m, applied, r.Elapsed())
 				}
 			})
 		})
 	})
+}
+
+// publicationsAllowed has the manual's limit. From the eighth rules, each revocation earns one more, up to a second burst.
+func publicationsAllowed(c *identity.Cluster, m wire.MemberID, elapsed time.Duration) int {
+	allowed := publicationsBurst + int(elapsed/publicationsEvery)
+	if c.Rules() >= identity.EighthRules {
+		allowed += min(len(c.Member(m).GetRevoked()), publicationsBurst)
+	}
+	return allowed
 }
 
 func (s *secrets) junk(c *identity.Cluster, m wire.MemberID, entries [][]byte) *wire.Request {
