@@ -83,7 +83,7 @@ So below the wall a worker takes 3.5 copies, and a store's links carry 5 to 7% l
 
 ## Options that lost
 
-Their code is on the branch `lost/spare-knobs`, with switches.
+The commit `3e4f5958` has the first build with switches for most of these, and the benchmark of whole members. `99a58920` is the cold build. The two limits on starts were a line each, and were not kept.
 
 | Option | Result |
 |---|---|
