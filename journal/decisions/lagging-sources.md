@@ -1,6 +1,6 @@
 # Sources that lag in spells
 
-A worker that is held up asks the idle brokers which of them has the block, takes only those, and drops whichever source lags at that moment. One whose link is filling takes fewer copies.
+A worker that is held up asks the idle brokers which of them has the block, takes only those, and drops whichever source lags at that moment. One whose link is filling takes fewer copies. [The standby](standby.md) has since changed the first spare, and when one goes.
 
 ## The problem
 

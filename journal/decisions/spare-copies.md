@@ -1,5 +1,7 @@
 # Why a worker takes more than three copies
 
+A [standby](standby.md) has since taken the place of the fourth and the fifth.
+
 ## The problem
 
 On separate machines, workers took 4.4 copies of each event, where f+1 = 3 suffice. That is a third of what stores send them. The aim was about three, with no worse p99. **It was missed, and nothing was changed:** every rule that I removed bought its copies with the tail.
