@@ -79,6 +79,7 @@ So below the wall a worker takes 3.5 copies, and a store's links carry 5 to 7% l
 - **An event waits for the slowest of three sources, and not the third of four.** That adds 2 to 4 ms to the mean on crowded hosts. A pause of one source costs 3 to 20 ms or more and a round trip, where the fourth copy hid it.
 - A consumer whose f+1 sources all fall behind together hears of it only by statuses, after about a second. That took f+2 before, at a worker with stores.
 - Where brokers stop for 15% of the time, a worker starts a source 1.3 times a second, and not 0.5 times.
+- `TestWorkersOnNarrowLinksCatchUpAfterAnOutage` lost a lane at 8 Mbit/s in the first builds. Just after the outage, a worker added two sources for overdue vouchers before it knew that its link was full, and all five then shared that. The last build passes, but no rule was added against it.
 - A commit after a change of source has one more voucher, so voters check one more signature. A worker keeps to as many as a group takes without charging for padding, which is four changes with seven members.
 
 ## Options that lost
@@ -119,11 +120,12 @@ That is 9% on top of events of 1,000 bytes, and the rest of a copy is the event'
 
 | Test | Change |
 |---|---|
-| `TestOneSpareHidesSourcesThatPauseInTurn...` | Replaced by `TestAStandbySendsNothingUntilASourcePauses...`. It allowed waits of 5 ms at four copies, and that allows 25 ms at 3.2 |
+| `TestOneSpareHidesSourcesThatPauseInTurn...` | Replaced by `TestAStandbySendsNothingUntilASourcePauses...`. It allowed waits of 5 ms at four copies, and that allows 25 ms at 3.2, and 50 ms for a commit |
 | `TestBesideTwoLiarsAWorkerSettlesOnGoodSourcesAndASpare` | Likewise, as `...AndAStandby` |
 | `TestASoundSourceThatMakesWayStaysForTheNextCommit...` | Replaced by `TestASoundSourceThatMakesWayVouchesForItsPart...` |
-| `TestBesideTwoLiarsAWorkerKeepsEveryHonestSource...` and `TestWorkersDoNotChurnWhenEverySourceIsSlow` | They do not count the standby's being added |
-| That, and `TestSourcesThatAreMerelySlowAreLeftInSeconds` | The brokers' phases are spread evenly. With drawn ones, the second failed for 5 seeds of 42 before this change |
+| `TestBesideTwoLiarsAWorkerKeepsEveryHonestSource...` | It does not count the standby's being added |
+| `TestWorkersDoNotChurnWhenEverySourceIsSlow` and `TestSourcesThatAreMerelySlowAreLeftInSeconds` | One case of each now fails, and is [a marked test](../bugs/clients/sources-that-pause.md) |
+| `TestWorkersThatShareAFullLinkShedTheirSpares...` | Its workers have spares only at first |
 | `TestAWorkerTakesTheBrokersThatAreOnTime...` | All sources but one are late, as before, which is now two |
 | `TestASourceThatTrailsIsExcusedOnlyJustAfterAnOutage` | It does not count a race, which is drawn by lot |
 

@@ -38,8 +38,8 @@ func TestLanesThatAreStuckKeepNoLoanThatIsForWaitingOnes(t *testing.T) {
 	c := r.consume(0, lanesUpTo(lanes)...)
 	r.idle(time.Second)
 	// With a spare, events are verified before the late source has sent them.
-	c.choice.wary = true
-	c.fill()
+	c.try(c.spare(), heldUp)
+	c.choice.heldUpAt = r.world.Now().Add(spellOver) // so that it stays
 	r.brokers[c.active[0].id].process.Machine.Latency = 5 * ms
 	waiting := map[uint32]bool{}
 	for n := range uint32(large) {

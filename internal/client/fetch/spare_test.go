@@ -51,12 +51,16 @@ func TestAStandbySendsNothingUntilASourcePausesAndThenAnswersAtOnce(t *testing.T
 	if r.flow(time.Second, 0); r.sent != 3*len(r.truth[0]) {
 		t.Fatalf("%d copies were sent of %d events", r.sent, len(r.truth[0]))
 	}
-	c.delay, c.period = 0, 800*ms
-	for i := range 3 * 4 {
+	c.delay, c.vouchDelay, c.period = 0, 0, 800*ms
+	const pauses = 3 * 4
+	for i := range pauses {
 		r.pause(c.active[i%3].id)
 		r.flow(2*time.Second, 0)
 	}
 	c.mustHaveWaitedAtMost(sources.MinPatience + 5*ms)
+	if c.vouchDelay > 50*ms || c.added() > pauses {
+		t.Fatalf("a commit waited %v, and %d sources were added", c.vouchDelay, c.added())
+	}
 	if copies := float64(r.sent) / float64(len(r.truth[0])); copies > 3.2 || len(c.active) != 3 {
 		t.Fatalf("%.2f copies were sent of each event, and the sources are %v", copies, c.sourceIDs())
 	}
