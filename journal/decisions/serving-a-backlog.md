@@ -18,7 +18,7 @@ At full size the wall is the stores' links. After a loss of power beside two lia
 | A read of old events stops at those that are being gathered, which it used to fetch too. That was about a round trip's worth at each change of source | `home/asker.go` |
 | The others wait for the sweep, and the home asks for a survey. That comes within 5 ms and 20 µs for each late lane, where it took up to a second | `feed/late.go` |
 | While a working group is late, a store keeps its latest bundles in memory for as long as they fit in `spool_bytes`, up to 512 MiB. That is 7 s of the full load. So a new source needs no disk, which is what gathering everything had bought | `store/recent.go` |
-| What a voted group needs is not charged or paced, unless the group has a *rival*: other voted groups that are on time with an eighth as many events | `feed/backlog.go` |
+| What a voted group needs is not charged or paced, unless the group has a *rival*: another voted group that is on time. [One of f members or fewer](../bugs/groups/a-hog-had-no-rival.md) needs an eighth as many events for that, and itself gives way to any that has workers | `feed/backlog.go` |
 | The voter says who has a rival, by commits. A feed had guessed it from its subscriptions | `core/group/commits.go` |
 
 These went: the gain of 2 to 5, the shares of a group's last lanes, the leeway's second threshold, and the floor by a server's former load. A group with a rival, and an own group, still earn 0.25 to 2 times what is appended.
@@ -30,6 +30,7 @@ These went: the gain of 2 to 5, the shares of a group's last lanes, the leeway's
 | Keeps changing sources | Its reads take its own member's turns at the disks, and go by its credit. If many do, each member sweeps their lanes once, which is what every member did for all lanes |
 | Comes and goes, to leave many small holes, each of which would take a passage | A lane that is held in over three ranges is swept as one hole |
 | Asks for the same events again | They are needed three times at most, as [for debts](diversions.md), and are then charged |
+| Joins again, or appends tiny events to outweigh a rival | [The first form allowed both](../bugs/groups/a-hog-had-no-rival.md) |
 | Hangs up on its reads | Those are charged. A member that is in debt, and has lately wasted as much as it needed, is paced as before |
 | Gives credit for one event at a time | It is paced as before, unless it has given credit for 16 KiB |
 | Claims to be on time in another group | Only commits count, and those need f+1 vouchers |
@@ -89,7 +90,7 @@ Four brokers without stores, on four cores, drained 12 s of 14,000 events/s over
 - A store can take 512 MiB more memory in a backlog. A member that serves no late lane no longer fills its spool.
 - A source that a worker turns to in a backlog of over 7 s reads that worker's lanes from its disks, event by event.
 - An own group that is late as a whole earns at most twice what is appended, where it could earn five times. It has replays and the leeway too.
-- A voted group that is on time with under an eighth of a late one's events shares the links with that one's drain.
+- A voted group of f members or fewer that is on time with under an eighth of a late one's events shares the links with that one's drain.
 - **A source whose own link is full states no debt for the owners whose connections are congested,** since it cannot tell that from their not reading. It used to state one while they waited for their allowance. `ab09f043` tried blaming the link when workers of over f members are congested and new events are delayed. That was seldom so in the one case that was traced, and changed nothing.
 
 ## Tests that changed

@@ -116,3 +116,31 @@ func TestRatesGoByTheTimeBetweenSurveysThoughOneComesLate(t *testing.T) {
 		t.Errorf("%d bytes in each second count as %.0f", perSecond, rate)
 	}
 }
+
+func TestWorkersThatJoinAgainAndAgainAreNotSentABacklogFreeEachTime(t *testing.T) {
+	const events, size, joins = 20, 1_000_000, 12
+	r := newRig(t, Config{CacheBytes: 1, Delayed: func() bool { return true }})
+	for range events {
+		r.append(size, 0)
+	}
+	r.fullReads = true
+	r.RunFor(2 * time.Second)
+	whole := 0
+	for range joins {
+		p := r.worker()
+		r.survey(0)
+		p.subscribe(plenty, 0)
+		if r.RunFor(statusPeriod); p.lastPart().GetEnd() == events {
+			whole++
+		}
+		leave := &wire.Commit{Worker: p.hello.Worker, Leaving: true}
+		for _, g := range r.feed.workers[wire.WorkerID(p.hello.Worker)].owned {
+			leave.Lanes = append(leave.Lanes, &wire.LaneCommit{Lane: g.Lane, Epoch: g.Epoch, Offset: g.From, Release: true})
+		}
+		r.log.Do(p.credential, &wire.Request{Op: &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: leave}}}})
+		r.RunFor(ms)
+	}
+	if whole != len(reaches{}) {
+		t.Errorf("%d workers of %d were sent it all at once", whole, joins)
+	}
+}

@@ -31,6 +31,7 @@ func (k Keeper) Survey(s *spoollink.Survey, done func(spoollink.Holdings)) {
 		f.silence, f.firstSurveyBy, f.toldOfWait = silence{}, time.Time{}, false
 		f.spool.Need(s.Needs)
 		f.spool.Lead(s.Leads)
+		f.forgetCommitted()
 		if f.rivalled, f.knowsRivals = s.Rivalled, true; f.cfg.Backlog != nil {
 			f.cfg.Backlog(s.Backlog)
 		}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -18,8 +19,38 @@ type tenureID struct {
 type tenure struct {
 	// reaches is the furthest offsets, in rising order, that the owner's earlier subscriptions were sent up to. What lies below them
 	// all is not needed again. An honest owner asks again for vouchers, and after a lost connection, but seldom so often.
-	reaches [3]uint64
+	reaches reaches
 	sizedTo uint64 // the end of the last event that was read only for its size
+}
+
+type reaches [3]uint64
+
+func (r *reaches) add(offset uint64) {
+	r[0] = max(r[0], offset)
+	slices.Sort(r[:])
+}
+
+// memberReaches is like tenures' reaches, for all of a member's workers in turn, so that joining again exempts nothing anew.
+type memberReaches map[memberLane]reaches
+
+type memberLane struct {
+	group       string
+	lane        lane.ID
+	member      wire.MemberID
+	participant bool // all of those count as one member
+}
+
+func (s *subscription) memberLane() memberLane {
+	id := memberLane{group: s.consumer.hello.Group, lane: s.lane, participant: s.consumer.account.participant}
+	if !id.participant {
+		id.member = s.consumer.member
+	}
+	return id
+}
+
+// forgetCommitted drops the members' reaches that no group needs any more.
+func (f *Feed) forgetCommitted() {
+	maps.DeleteFunc(f.reached, func(id memberLane, r reaches) bool { return !f.spool.Needs(id.lane, r[len(r)-1]-1) })
 }
 
 // amendTenure does nothing unless the consumer's session has the lane.
@@ -41,11 +72,14 @@ func (s *subscription) amendTenure(amend func(*tenure)) {
 
 // noteReach is for a subscription that is the owner's no longer.
 func (s *subscription) noteReach() {
-	if s.next > s.from {
-		s.amendTenure(func(t *tenure) {
-			t.reaches[0] = max(t.reaches[0], s.next)
-			slices.Sort(t.reaches[:])
-		})
+	if s.next <= s.from {
+		return
+	}
+	s.amendTenure(func(t *tenure) { t.reaches.add(s.next) })
+	if c := s.consumer; c.feed.knowsRivals && !c.hasOwnGroup() {
+		r := c.feed.reached[s.memberLane()]
+		r.add(s.next)
+		c.feed.reached[s.memberLane()] = r
 	}
 }
 

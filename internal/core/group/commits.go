@@ -63,14 +63,48 @@ func (c *Commits) Late(number uint32, before Ends) bool {
 	return c.Idle || c.From[number] < before.End(lane.ID{Topic: c.Topic, Number: number})
 }
 
-// Rivalled returns, in order, the groups whose backlogs must give way, because others are on time with over an eighth as
-// many events. It goes by voted groups' commits, so that no f members can make up a rival.
-func Rivalled(all []Commits, now, before Ends) (names []string) {
+// Rivalled returns, in order, the groups whose backlogs must give way to others. It goes by voted groups' commits.
+//
+//   - A group whose lanes only f members have may be hostile as a whole, so it gives way to any other that has workers.
+//   - Any group gives way to one of more members that is mostly on time. Counts of events cannot decide that, since anyone can append tiny ones.
+//   - It also gives way to the rest, if they are on time with over an eighth as many events.
+func Rivalled(all []Commits, now, before Ends, faulty int) (names []string) {
 	const rivalParts = 8
-	type flow struct{ all, onTime uint64 }
-	flows, onTime := map[string]flow{}, uint64(0)
+	groups := arrivalsOf(all, now, before)
+	for name, own := range groups {
+		var onTime uint64
+		found := false
+		for other, f := range groups {
+			if other != name && f.working {
+				found = found || len(own.members) <= faulty || len(f.members) > faulty && 2*f.onTime > f.all
+				onTime += f.onTime
+			}
+		}
+		if found || rivalParts*onTime > own.all {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// arrivals is the events that have lately come to one group's lanes, and the members that own those.
+type arrivals struct {
+	all, onTime uint64
+	working     bool
+	members     map[wire.MemberID]bool
+}
+
+func arrivalsOf(all []Commits, now, before Ends) map[string]*arrivals {
+	groups := map[string]*arrivals{}
 	for _, c := range all {
-		f := flows[c.Group]
+		if groups[c.Group] == nil {
+			groups[c.Group] = &arrivals{working: !c.Idle, members: map[wire.MemberID]bool{}}
+		}
+		f := groups[c.Group]
+		for _, served := range c.Served {
+			f.members[served.Member] = true
+		}
 		for number, from := range c.From {
 			if from == math.MaxUint64 {
 				continue
@@ -78,18 +112,11 @@ func Rivalled(all []Commits, now, before Ends) (names []string) {
 			id := lane.ID{Topic: c.Topic, Number: uint32(number)}
 			arrived := now.End(id) - min(before.End(id), now.End(id))
 			if f.all += arrived; !c.Late(id.Number, before) {
-				f.onTime, onTime = f.onTime+arrived, onTime+arrived
+				f.onTime += arrived
 			}
 		}
-		flows[c.Group] = f
 	}
-	for name, f := range flows {
-		if rivalParts*(onTime-f.onTime) > f.all {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
+	return groups
 }
 
 func shortBrokers(g *group, env Env) (seats []wire.Seat) {

@@ -108,7 +108,7 @@ func (r *rationer) review(ex *state.Executed, trailing bool) {
 		r.lacked = 0
 	}
 	seat, seated := ex.Cluster.SeatOf(r.cfg.Self)
-	supplies := now.supplies(then, span, func(name string) bool {
+	supplies := now.supplies(then, span, ex.Cluster.Faulty(), func(name string) bool {
 		short := shortOf(name, r.marks[len(r.marks)-1-span:])
 		// Brokers that are short are late with this too, so the others speak for over f of them.
 		return seated && r.lacked < lostAfter && (len(short) > ex.Cluster.Faulty() || trailing && len(short) > 0 || short[seat])
@@ -136,8 +136,8 @@ func secondsBetween(from, to int64) float64 {
 }
 
 // supplies sums up each group that had workers throughout.
-func (p *progress) supplies(then *progress, span int, keptWaiting func(name string) bool) (supplies []*credit.Supply) {
-	seconds, rivalled := secondsBetween(then.time, p.time), group.Rivalled(p.commits, p.lanes, then.lanes)
+func (p *progress) supplies(then *progress, span, faulty int, keptWaiting func(name string) bool) (supplies []*credit.Supply) {
+	seconds, rivalled := secondsBetween(then.time, p.time), group.Rivalled(p.commits, p.lanes, then.lanes, faulty)
 	for i, c := range p.commits {
 		j := slices.IndexFunc(then.commits, func(was group.Commits) bool { return was.Group == c.Group && was.Topic == c.Topic })
 		if j < 0 || c.Idle || then.commits[j].Idle {

@@ -142,7 +142,7 @@ func (s *Sweep) Executed(e *state.Executed) {
 
 func (s *Sweep) survey() {
 	if s.serving && len(s.views) > 0 {
-		s.ask(newSurvey(s.stamp, s.commits, s.views[len(s.views)-1], s.views[0]))
+		s.ask(newSurvey(s.stamp, s.commits, s.views[len(s.views)-1], s.views[0], s.cfg.Trust.Cluster().Faulty()))
 	}
 }
 

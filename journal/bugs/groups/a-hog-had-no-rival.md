@@ -1,0 +1,13 @@
+# One member's voted group could take the brokers' links
+
+**Found by** a model that tested [the exemption of backlogs](../../decisions/serving-a-backlog.md) on real processes. No release has it.
+
+**How it showed.** Four brokers could each send 20 MB/s to workers. One member had a voted group with 250 MB uncommitted, appended 10,000 events of 20 bytes a second to its topic, and ran 64 workers that joined, committed nothing, left and joined again. The settlement group handled 693 of its 1,000 events a second, at a p99 of 9 s and rising. At `501efc81` its p99 was 0.18 s.
+
+**Cause.** A group with no rival is sent what it needs without limit. A rival was weighed by counts of events, so tiny ones outweighed it, and a group that had been made late was no rival at all. And events were needed anew by each worker that joined.
+
+**Fix.** A group whose lanes only f members have gives way to any other voted group that has workers. Any group gives way to one of more members that is mostly on time, whatever their sizes. A member is sent an event free three times at most, through all of its workers.
+
+**Tests.** `TestNoFMembersCanRidALateGroupOfItsRival` and `TestWorkersThatJoinAgainAndAgainAreNotSentABacklogFreeEachTime`.
+
+**Cost.** A large late group now yields to a small one of over f members that is on time. A feed remembers 80 bytes or so for each uncommitted lane that a member's workers have left.
