@@ -25,8 +25,12 @@ func TestSourcesThatDripGainLittleFromAnHonestOneThatTakesAMoment(t *testing.T) 
 
 // The honest sources need 0.6 s for each event.
 func TestSourcesThatDripGainLittleFromAnHonestOneThatIsMostlyBusy(t *testing.T) {
-	known.Bug(t)
 	outlastDripping(t, 1, 100, 1500)
+}
+
+func TestSourcesThatDripJustUnderTheLoadGainLittleWhereHonestLinksAreNearlyFull(t *testing.T) {
+	known.Bug(t)
+	outlastDripping(t, 1, 700, 1100)
 }
 
 // outlastDripping has two liars and the honest sources each send so many KiB a second.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -40,6 +41,13 @@ func TestLaterBuffersLieInMarkedMemoryOfWhichLittleWasTouched(t *testing.T) {
 	t.Error("the buffer's memory is not marked")
 }
 
+// keepWarm is over before the next test begins, since its end resets the collector for the whole process.
+func keepWarm(t *testing.T, size uint64) {
+	var warming sync.WaitGroup
+	warming.Go(func() { KeepWarm(t.Context(), size) })
+	t.Cleanup(warming.Wait)
+}
+
 func TestAWarmHeapIsInMemoryAndIsNotMultipliedOnceItFills(t *testing.T) {
 	const size = 2 * floor
 	if usableMemory() < 8*size || os.Getenv("GOGC") != "" {
@@ -55,7 +63,7 @@ func TestAWarmHeapIsInMemoryAndIsNotMultipliedOnceItFills(t *testing.T) {
 	Floor()
 	runtime.GC()
 	before := metric(cycles)
-	go KeepWarm(t.Context(), size)
+	keepWarm(t, size)
 	for metric(cycles) == before {
 		time.Sleep(time.Millisecond)
 	}
@@ -80,7 +88,7 @@ func TestAHeapOfPointersGetsMoreRoomForGarbageAndGivesItBack(t *testing.T) {
 		}
 	}
 	Floor()
-	go KeepWarm(t.Context(), floor)
+	keepWarm(t, floor)
 	kept := make([]*byte, pointers/8)
 	awaitRoom(func(room uint64) bool { return room > roomPerScanned*pointers*3/4 })
 	runtime.KeepAlive(kept)

@@ -22,7 +22,7 @@
 
 **Test.** `TestSourcesThatDripGainLittleFromAnHonestOneThatTakesAMoment`, in which no event now waits a second.
 
-**What is left.** Liars can still use the 15 s while they and an honest source are busy half the time. `TestSourcesThatDripGainLittleFromAnHonestOneThatIsMostlyBusy` is marked for it, though it shows a wait of only 1.3 s where the links need 0.6. Liars that drip at 700 KiB/s, a little under what is appended, do worse: the consumer still has them after a minute, and is behind. Judging sources by their rates of bytes was weighed and not built, since on a link that really is full, a liar that sends hardest would have the honest ones replaced.
+**What is left.** Since workers race their sources, `TestSourcesThatDripGainLittleFromAnHonestOneThatIsMostlyBusy` passes, and so do liars that drip at 700 KiB/s, a little under the 900 that are appended. If honest links carry only 1,100 KiB/s, such liars still leave the consumer behind after a minute. `TestSourcesThatDripJustUnderTheLoadGainLittleWhereHonestLinksAreNearlyFull` is marked for that. Judging sources by their rates of bytes was weighed and not built, since on a link that really is full, a liar that sends hardest would have the honest ones replaced.
 
 ## On real sockets
 
