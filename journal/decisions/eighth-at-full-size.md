@@ -8,6 +8,7 @@ One machine has no links to fill, and cannot carry the load.
 
 1. Which links fill first as the load rises, with and without liars? How many bytes and packets does each role send to each other? How long does the build with the ration take to get level after a loss of power?
 2. Do the cures that the simulator favours hold on real links: three copies, the race, backlogs that are gathered only where wanted, even stores, fewer pulls and a window for appends? Is a standby worth its sibling traffic? What breaks on the worst day?
+3. With the cures in their last form, which goals hold, in turn with `0b27131f`?
 
 ## The first cluster: stores' links are the wall
 
