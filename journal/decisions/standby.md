@@ -79,7 +79,7 @@ So below the wall a worker takes 3.5 copies, and a store's links carry 5 to 7% l
 - **An event waits for the slowest of three sources, and not the third of four.** That adds 2 to 4 ms to the mean on crowded hosts. A pause of one source costs 3 to 20 ms or more and a round trip, where the fourth copy hid it.
 - A consumer whose f+1 sources all fall behind together hears of it only by statuses, after about a second. That took f+2 before, at a worker with stores.
 - Where brokers stop for 15% of the time, a worker starts a source 1.3 times a second, and not 0.5 times.
-- `TestWorkersOnNarrowLinksCatchUpAfterAnOutage` lost a lane at 8 Mbit/s in the first builds. Just after the outage, a worker added two sources for overdue vouchers before it knew that its link was full, and all five then shared that. The last build passes, but no rule was added against it.
+- `TestWorkersOnNarrowLinksCatchUpAfterAnOutage` lost a lane at 8 Mbit/s in the first builds. Just after the outage, a worker added two sources for overdue vouchers before it knew that its link was full, and all five then shared that. The last build passes for four seeds, but no rule was added against it.
 - A commit after a change of source has one more voucher, so voters check one more signature. A worker keeps to as many as a group takes without charging for padding, which is four changes with seven members.
 
 ## Options that lost
