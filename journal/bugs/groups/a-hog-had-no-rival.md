@@ -11,3 +11,15 @@
 **Tests.** `TestNoFMembersCanRidALateGroupOfItsRival` and `TestWorkersThatJoinAgainAndAgainAreNotSentABacklogFreeEachTime`.
 
 **Cost.** A large late group now yields to a small one of over f members that is on time. A feed remembers 80 bytes or so for each uncommitted lane that a member's workers have left.
+
+## What is still open
+
+These are the settlement group's typical p99 in seconds, in single runs of that attack.
+
+| Build | On two cores | On four |
+|---|---|---|
+| `501efc81` | 0.18 | 4.8 |
+| With the exemption | 9.2, 5.9 | Not run |
+| With the fix | 0.49, 0.53 | 2.7 |
+
+So the attack still works where processors are ample, as it did before the exemption. The leeway grows for as long as new events are executed promptly, and does not see a link that only consumers use. On two cores it was the processors that held it down. Plain readers do the same, as the marked `TestOldEventsLeaveAnOwnerOnTimeItsPartOfTheLinkToConsumers` shows. The leeway should also give way when events queue for on-time owners of over f members. That was not tried.
