@@ -10,14 +10,14 @@ Where waits did run out, the opposite happened. In a backlog at 660,000 events/s
 
 ## The rules
 
-They hold while a consumer is *short of room*: it has a backlog, an outage has just ended, or its link has lately been full.
+They hold while a consumer is *short of room*: it has a backlog, an outage has just ended, or its link has lately been full. Most brokers' word that their links are full counts too.
 
 | Rule | Why no f brokers can spoil it |
 |---|---|
 | Each status states the member's delay of new events. The consumer's own delay is its worst source's, or half its longest wait for copies | A source that states none still shows in the wait |
 | At each survey it draws a bar below seven tenths of that, less 100 ms, and takes any idle broker that is under the bar | A liar that states no delay is one draw among those. The odds go with the gain, so a group does not move all at once |
 | It takes as many rivals as the slowest lane lacks copies | Two liars that trickle in step would hide each other from one |
-| The source that has sent least goes, if the others can do without it. A new one has 1.5 s | One that owes verified events on any lane does not count among those others, whatever excuse it has |
+| The source that has sent least goes, if the others can do without it. A new one has 1.5 s | One that owes verified events on any lane, or a voucher that another has given, does not count among those others, whatever excuse it has |
 | The loser's word gains twice the consumer's delay, which halves in under 3 s | It bars only races. A lane that stands still gets any spare, as before |
 | A lane that moves is not held up. One that stands still waits for twice the delay that most brokers state, up to 2 s | That is a median. A source that trickles loses a race in a second or two |
 | While its link is full and brokers are not delayed, it races nobody for 15 s | It takes f+1 sources to show a full link, as before |
@@ -94,6 +94,7 @@ That commit's form took 15.0, 15.1 and 14.7 s in the larger case, which is about
 - I took workers that insist on every broker for a large waste, since the group warns about two a second. Ignoring warnings gave 16.1 and 17.0 s, against 15.7 and 17.0.
 - I first let any lane's progress excuse the others, in place of the shares. Two liars could then lead on one lane and starve another. That now holds only while most brokers say that they ration.
 - I first judged the others with their usual excuses. On a full link, such liars then counted as good, and the rivals went.
+- I first judged by events alone. Two liars that sent quickly and withheld vouchers then pushed out every rival, and a worker committed 380 events in 8 s. It now commits 760, of the 800 that honest links carry. But it keeps up to all seven sources meanwhile, and a commit of all that it has handled waits for 4 s.
 
 ## What is left
 

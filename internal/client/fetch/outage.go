@@ -21,7 +21,7 @@ func (s *source) noteSending(now time.Time) {
 // busyPatience is how much of one wait for this source is excused. One that kept sending
 // events could otherwise hold up every commit for that long, and never be blamed.
 func (s *source) busyPatience() time.Duration {
-	if s.withholdsVoucher(s.fetcher.loop.Now()) && len(s.asked[0].request.got) > 0 {
+	if s.keepsVoucher(s.fetcher.loop.Now()) {
 		return 0
 	}
 	return sources.BusyPatience

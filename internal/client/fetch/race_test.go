@@ -223,6 +223,22 @@ func TestSourcesThatLeadOnOneLaneAndStarveAnotherAreLeft(t *testing.T) {
 	}
 }
 
+func TestSourcesThatLeadButWithholdVouchersPushOutNoRival(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		r, c := lateWorker(t, seed)
+		for _, b := range r.brokers[1:3] {
+			b.misstate, b.unvouching = nil, true
+			b.process.Machine.Link.BytesPerSecond *= 4
+		}
+		r.idle(6 * time.Second)
+		before := c.committed[0] + c.committed[1]
+		if r.idle(8 * time.Second); c.committed[0]+c.committed[1]-before < 600 {
+			t.Errorf("seed %d: %d events were committed in 8 s, with the sources %v", seed, c.committed[0]+c.committed[1]-before, c.sourceIDs())
+		}
+	}
+}
+
 func TestAfterAnOutageNoSourceSendsABacklogTwice(t *testing.T) {
 	r := newRig(t, setup{})
 	c := r.consume(1, 0)
