@@ -49,6 +49,10 @@ func TestARelayDoesNotSendWhatWasPulledWhileItsLinkPaused(t *testing.T) {
 	t.Parallel()
 	l := startHeavy(t, 1, 1, 1, 1, 0)
 	l.sizes[lateMember] = 900 << 10
+	for _, node := range l.Nodes { // so that the grant has room for the whole pause
+		node.Machine.Latency = 5 * time.Millisecond
+	}
+	l.RunFor(1500 * time.Millisecond)
 	for range 3 {
 		l.RunFor(200 * time.Millisecond)
 		l.Cut(l.relays[lateMember].Machine, l.Nodes[0].Stores[0].Machine)
@@ -57,7 +61,7 @@ func TestARelayDoesNotSendWhatWasPulledWhileItsLinkPaused(t *testing.T) {
 	}
 	l.expectLevel(t)
 	brought, pulled := l.copies()
-	if t.Logf("relays brought %.3f of the bytes, and it pulled %.3f", brought, pulled); brought+pulled > 1.2 {
+	if t.Logf("relays brought %.3f of the bytes, and it pulled %.3f", brought, pulled); brought+pulled > 1.15 {
 		t.Fail()
 	}
 }
