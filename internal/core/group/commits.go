@@ -30,6 +30,8 @@ type Commits struct {
 type ServedLane struct {
 	Number uint32
 	Member wire.MemberID
+	// Awaited has the brokers that owe what the worker needs next, and not only what it reads ahead.
+	Awaited []wire.Seat
 }
 
 // Commits returns those of every group that retention waits for.
@@ -46,7 +48,7 @@ func (gs *Groups) Commits(env Env) (all []Commits) {
 				if c.From[number] = max(s.Committed, env.Lanes.Start(s.id)); s.finished() {
 					c.From[number] = math.MaxUint64
 				} else if s.whole.Owner != 0 && c.From[number] == s.Committed && env.Cluster.Votes(wire.MemberID(s.whole.Member)) {
-					c.Served = append(c.Served, ServedLane{s.id.Number, wire.MemberID(s.whole.Member)})
+					c.Served = append(c.Served, ServedLane{s.id.Number, wire.MemberID(s.whole.Member), standing(g, env, s.whole.OwedUntil)})
 				}
 			}
 			all = append(all, c)

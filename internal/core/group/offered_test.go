@@ -454,3 +454,19 @@ func TestTheUpgradeTakesNoLaneAtOnce(t *testing.T) {
 		t.Errorf("the lane was taken after %v", after)
 	}
 }
+
+func TestALaneIsAwaitedOnlyWhileItsNextEventIsOwed(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []uint64{0, 1000} {
+		c := newCrowd(newFixture(t, 8), 7, 1)
+		c.run(5 * time.Second)
+		for number := range c.ends {
+			c.ends[number] += 2000
+		}
+		c.owe([]wire.MemberID{0}, ahead, func(uint32, *wire.GroupLaneState) bool { return true })
+		served := c.groups.Commits(c.env)[0].Served
+		if len(served) == 0 || slices.ContainsFunc(served, func(l ServedLane) bool { return (l.Awaited != nil) != (ahead == 0) }) {
+			t.Errorf("with debts %d past the commits, the lanes are %v", ahead, served)
+		}
+	}
+}

@@ -84,7 +84,7 @@ func TestAppendsGiveWayToDeliveryUnderALastingOverload(t *testing.T) {
 	lasting.require(t)
 }
 
-// About a quarter of the seeds miss one of these goals, and any change picks others. See journal/decisions/window-on-the-backlog.md.
+// Many seeds miss one of these goals, and any change picks others. See journal/decisions/window-on-the-backlog.md.
 func TestDeliveryIsSteadyUnderALastingOverload(t *testing.T) {
 	known.Race(t)
 	for seed := uint64(1); seed <= 8; seed++ {

@@ -109,24 +109,33 @@ func (r *rationer) review(ex *state.Executed, trailing bool) {
 	}
 	seat, seated := ex.Cluster.SeatOf(r.cfg.Self)
 	supplies := now.supplies(then, span, ex.Cluster.Faulty(), func(name string) bool {
-		short := shortOf(name, r.marks[len(r.marks)-1-span:])
+		short := shortOf(name, r.marks[len(r.marks)-1-span:], ex.Cluster.Faulty())
 		// Brokers that are short are late with this too, so the others speak for over f of them.
 		return seated && r.lacked < lostAfter && (len(short) > ex.Cluster.Faulty() || trailing && len(short) > 0 || short[seat])
 	})
 	r.Review(events/secondsBetween(then.time, now.time), supplies, ex.Cluster.Faulty())
 }
 
-// shortOf returns the brokers that kept a group waiting at any of some marks. Debts begin anew whenever workers change sources.
-func shortOf(name string, marks []progress) map[wire.Seat]bool {
-	short := map[wire.Seat]bool{}
+// shortOf returns the brokers that kept a group waiting at any of some marks, since debts begin anew whenever workers change sources.
+// Slow workers are owed what they read ahead, too. So each must be awaited, and workers of over f members must await some.
+func shortOf(name string, marks []progress, faulty int) map[wire.Seat]bool {
+	short, awaiting := map[wire.Seat]bool{}, map[wire.MemberID]bool{}
 	for _, mark := range marks {
 		for _, c := range mark.commits {
-			if c.Group == name {
-				for _, seat := range c.Short {
-					short[seat] = true
+			if c.Group != name {
+				continue
+			}
+			for _, l := range c.Served {
+				for _, seat := range l.Awaited {
+					if awaiting[l.Member] = true; slices.Contains(c.Short, seat) {
+						short[seat] = true
+					}
 				}
 			}
 		}
+	}
+	if len(awaiting) <= faulty {
+		return nil
 	}
 	return short
 }

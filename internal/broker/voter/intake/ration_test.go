@@ -13,19 +13,25 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
+// lanes is also the number of members, which have one each.
+const lanes = 4
+
 // rationsBeside has a group that can handle 120 events a second.
 func rationsBeside(short []wire.Seat) []float64 {
-	return rationsOf(short, func(time.Duration) (float64, time.Duration) { return 120, 0 })
+	return rationsOf(short, short, lanes, func(time.Duration) (float64, time.Duration) { return 120, 0 })
 }
 
 // rationsOf returns member 0's ration at each second of a load of 160 events a second. Workers all commit at once, every 1.25 s.
-// At each time, at gives what they can handle in a second, and the length of the outages so far.
-func rationsOf(short []wire.Seat, at func(time.Duration) (capacity float64, outages time.Duration)) (rations []float64) {
-	const lanes, step, stepsPerCommit, offered = 4, time.Second / 4, 5, 10.0 // for a lane, in a step
+// So many of them have run out of events. At each time, at gives what they can handle in a second, and the length of the outages so far.
+func rationsOf(short, awaited []wire.Seat, starved uint32, at func(time.Duration) (capacity float64, outages time.Duration)) (rations []float64) {
+	const step, stepsPerCommit, offered = time.Second / 4, 5, 10.0 // for a lane, in a step
 	log, r := statetest.New(identitytest.New(lanes, 0)), &rationer{cfg: &Config{}}
 	commits := group.Commits{Group: "g", Topic: identitytest.TopicID, Interval: stepsPerCommit * step, Short: short}
 	for number := range uint32(lanes) {
 		commits.Served = append(commits.Served, group.ServedLane{Number: number, Member: wire.MemberID(number)})
+		if number < starved {
+			commits.Served[number].Awaited = awaited
+		}
 	}
 	var allowed, handled float64
 	var end, committed uint64
@@ -79,7 +85,7 @@ func TestAQuickBrokerStatesARationOnlyIfOverFOthersAreShort(t *testing.T) {
 func TestDeliveryThatIsSlowToResumeAfterAnOutageBringsNoRationAbout(t *testing.T) {
 	const stop, resume = 20 * time.Second, 23 * time.Second
 	for _, outage := range []time.Duration{0, 5 * time.Second} {
-		rations := rationsOf([]wire.Seat{0}, func(now time.Duration) (float64, time.Duration) {
+		rations := rationsOf([]wire.Seat{0}, []wire.Seat{0}, lanes, func(now time.Duration) (float64, time.Duration) {
 			switch {
 			case now < stop:
 				return 200, 0
@@ -90,6 +96,24 @@ func TestDeliveryThatIsSlowToResumeAfterAnOutageBringsNoRationAbout(t *testing.T
 		})
 		if rationed := slices.Max(rations) > 0; rationed == (outage > 0) {
 			t.Errorf("after an outage of %v, the rations were %.0f", outage, rations)
+		}
+	}
+}
+
+func TestDebtsOfWhatSlowWorkersReadAheadBringNoRationAbout(t *testing.T) {
+	slow := func(time.Duration) (float64, time.Duration) { return 30, 0 }
+	all := []wire.Seat{0, 1, 2, 3}
+	for name, c := range map[string]struct {
+		awaited  []wire.Seat
+		starved  uint32
+		rationed bool
+	}{
+		"one member has run out of events": {all, 1, false},
+		"two have":                         {all, 2, true},
+		"a liar says that all have":        {[]wire.Seat{3}, lanes, false},
+	} {
+		if most := slices.Max(rationsOf(all, c.awaited, c.starved, slow)); most > 0 != c.rationed {
+			t.Errorf("%s: the ration was %.0f", name, most)
 		}
 	}
 }
