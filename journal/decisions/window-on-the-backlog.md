@@ -68,7 +68,7 @@ With those fixes and the other changes, the lasting overload's means were 293 to
 | 1 s over 4 s, with rises believed as slowly as dips | 254 to 269; 0.82 to 1.00 | 58.1 |
 | 0.75 s over 6 s, likewise | 260 to 280; 0.94 to 0.98 | 60.6, but it grows by only an eighth |
 | 1.5 s over 6 s (`026766ed`) | | 57.1 |
-| A broker that has lately trailed counts as a cause, though nobody owes (`026766ed`) | 252 to 270; 0.86 to 0.91 | **51.9** |
+| A broker that has lately trailed counts as a cause, though nobody owes (`1415969f`) | 252 to 270; 0.86 to 0.91 | **51.9** |
 
 The last surprised me. It held the backlog tightest of all, and so no worker was ever late enough to leave its slow source. The whole cluster then went at two slow members' pace. A brake must leave workers room to mend what they can.
 
