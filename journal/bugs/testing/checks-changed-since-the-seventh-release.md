@@ -51,3 +51,16 @@ These were never released, and went with their features, so they have no success
 | Kafka's requests to make topics, to describe groups in the newer form, and for the latest timestamp | `TestAFrameworkThatMakesSureOfItsTopicsIsToldWhatToRun`, `TestGroupsAreListedByTypeAndDescribedInTheNewerForm`, and two checks in `lookup_cost_test.go` |
 | Kafka's transactions | `TestACommitWaitsOutAnOutage`, `TestALateBatchJoinsNoOtherTransaction`, `TestALateRequestEndsNoOtherTransaction`, `TestAPrivateTopicThatTakesOnlyAGroupsResultsTakesItsTransactions`, `TestASuccessorFencesAZombie`, `TestATimeoutOfOverAMinuteIsRefused`, `TestATransactionAppendsItsRecordsWithItsOffsetsOrNeither`, `TestATransactionFailsOnceItsLaneHasMovedOrStartedAgain`, `TestATransactionKeepsAKeysOrderAcrossASplit`, `TestATransactionListsTheEventsThatNobodyCanOpenEvenAfterAnotherHasFailed`, `TestAnIdleProducerFreesItsSessionAndGoesOnInItsEpoch`, `TestAnotherGatewayTellsARepeatedCommitFromALostTransaction`, `TestFranzSettlesOnceInAnnouncedTransactions`, `TestFranzSettlesOnceInTransactions`, `TestJavaExampleSettlesOnceInTransactions`, `TestKafkaTransactionsAreRefusedUntilTheSeventhRules`, `TestLargeEventsAreSettledOnceThroughAGatewayThatMayOnlyWorkAndProduce`, `TestLibrdkafkaSettlesOnceInTransactions`, `TestNoTransactionCrossesARecovery`, `TestOneTransactionFailsAfterEachUpset`, `TestOpenTransactionsHaveABoundedShareOfMemory`, `TestTheLogHasWhatTransactionsWereToldThoughRequestsComeLateAndGatewaysChange`, `TestTheProofOfATransactionsRecordNamesAllItsLanes`, `TestTheSimulationCatchesPlantedBugs`, `TestTransactionsKeepEveryPromiseThroughFaults`, `TestWhatCannotBeSafeIsRefusedInTimeToAbortAndLogged`, and the audit's `transactions-are-whole` |
 | A named toolchain, which was [undone](../keys/old-standard-library.md) | `TestTheProgramAsksForAPatchedGo`, which came and went after that commit |
+
+## With the work on spare capacity
+
+A model that wrote none of them read every test and check that changed from `501efc81` to `0c66f679`. It found the rest as strict as before, or stricter.
+
+| Test or check | What it lost | Verdict |
+|---|---|---|
+| `TestWorkersDoNotChurnWhenEverySourceIsSlow` and `TestSourcesThatAreMerelySlowAreLeftInSeconds` | The standby's commit counted fewer changes, and evened out the pauses | **No cause, so both were restored.** Two cases that passed at `501efc81` then failed, and are marked: brokers that all pause often, and sources that stutter together |
+| The tests of one spare, and of settling beside two liars | They allow waits of 25 ms, where they allowed 5 | That is the standby's stated cost |
+| `TestBesideTwoLiarsAWorkerKeepsEveryHonestSource...`, and `TestASourceThatTrailsIsExcusedOnlyJustAfterAnOutage` | They count neither the standby nor a race as a spare | Weaker, with cause |
+| `TestWorkersThatShareAFullLinkShedTheirSpares...` | Its workers have spares only at first | The same assertions on a milder case |
+| The audit's `fewest-moves` | Lanes may have grown late between two descriptions | It has cause, **but goes further, and is not yet tightened.** Any gap of 2.5 s excuses every member with two lanes, and can double the moves that are allowed. It hides no loss or wrong owner |
+| `TestASlowHomeTurnsAwayItsCutOfWorkersButNoneThatComesBack` | It became `TestAWorkerThatMustMoveAndStays...` and `TestOnlySlowHomesLoseWorkersAndEachKeepsItsPart` | As strict |
