@@ -58,9 +58,13 @@ func (f *Fetcher) shedSpares(now time.Time) {
 }
 
 // byHeadway puts first the source that has sent the most. Whoever took over from it would have to send that again.
+// One that keeps a voucher comes last.
 func byHeadway(a, b *source) int { return cmp.Compare(b.headway(), a.headway()) }
 
 func (s *source) headway() (events uint64) {
+	if s.keepsVoucher(s.fetcher.loop.Now()) {
+		return 0
+	}
 	for _, c := range s.fetcher.cursors {
 		if t := c.trackOf(s); t != nil {
 			events += t.Known()

@@ -239,6 +239,25 @@ func TestSourcesThatLeadButWithholdVouchersPushOutNoRival(t *testing.T) {
 	}
 }
 
+func TestASourceThatKeepsAVoucherRanksLastAndStandsInForNoOther(t *testing.T) {
+	r, c := lateWorker(t, 0)
+	r.brokers[1].unvouching = true
+	r.brokers[1].process.Machine.Link.BytesPerSecond *= 4
+	liar, spare := c.sources[1], c.sources[4]
+	c.activate(spare, heldUp)
+	for _, lane := range c.cursors {
+		lane.alignTracks()
+	}
+	for end := r.world.Now().Add(3 * time.Second); !liar.keepsVoucher(r.world.Now()); r.world.RunFor(ms) {
+		if r.world.Now().After(end) {
+			t.Fatal("it never kept one")
+		}
+	}
+	if last := slices.MaxFunc(c.active, byHeadway); last != liar || len(c.active) != 4 || !spare.mustVouchFor(c.cursors[0]) {
+		t.Errorf("of %v, %d ranks last, and whether the spare must vouch is %v", c.sourceIDs(), last.id, spare.mustVouchFor(c.cursors[0]))
+	}
+}
+
 func TestAfterAnOutageNoSourceSendsABacklogTwice(t *testing.T) {
 	r := newRig(t, setup{})
 	c := r.consume(1, 0)
