@@ -1,3 +1,25 @@
+# Sources that sent at once and vouched late kept a worker's commits behind
+
+**Found by** a model that attacked real processes.
+
+**How it showed.** Seven workers took 2,000 events/s from five honest brokers, whose links had 10 MB/s where 6.3 were needed. Two liars sent events at once, and held each voucher for 9 s. After one pause of 2 s, commits were 22 to 25 s late and falling behind, and healthy workers lost lanes. `501efc81` did the same.
+
+**Cause.** A worker that was short of room ranked its sources only by the events that they had sent. So the liars stayed, and each honest spare went after a commit. The next had to send all uncommitted events again, which kept the links full.
+
+**Fix.** A source that has owed a voucher for a second, which another has given, ranks last. It stands in for no other, in a race or for a commit.
+
+| Build | Oldest uncommitted event, s | Lanes lost |
+|---|---|---|
+| It only stands in for no other in a race | 16.7, 8.5 and 17.4 | 4, 3 and 2 |
+| The whole fix | 8.4, 8.1 and 8.1 | 1, 0 and 0 |
+| Before, beside liars that send nothing at all | 7.0 | 7 |
+| Before, beside two that vouch at once | 3.1 | 0 |
+
+So liars that vouch 9 s late now keep commits about as late as silent ones do. The one lane moved for load, and I did not trace it.
+
+**Tests.** `TestSourcesThatLeadButWithholdVouchersPushOutNoRival` and `TestASourceThatKeepsAVoucherRanksLastAndStandsInForNoOther`.
+
+**Cost.** An honest source whose vouchers queue for a second goes first, however much it has sent. That was not measured.
 
 ## What is still open
 
