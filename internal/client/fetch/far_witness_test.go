@@ -28,9 +28,13 @@ func TestSourcesThatDripGainLittleFromAnHonestOneThatIsMostlyBusy(t *testing.T) 
 	outlastDripping(t, 1, 100, 1500)
 }
 
+func TestSourcesThatDripGainLittleWhereHonestLinksAreNearlyFull(t *testing.T) {
+	outlastDripping(t, 1, 700, 1100)
+}
+
 func TestSourcesThatDripJustUnderTheLoadGainLittleWhereHonestLinksAreNearlyFull(t *testing.T) {
 	known.Bug(t)
-	outlastDripping(t, 1, 700, 1100)
+	outlastDripping(t, 1, 800, 1100)
 }
 
 // outlastDripping has two liars and the honest sources each send so many KiB a second.

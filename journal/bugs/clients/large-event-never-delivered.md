@@ -22,7 +22,7 @@
 
 **Test.** `TestSourcesThatDripGainLittleFromAnHonestOneThatTakesAMoment`, in which no event now waits a second.
 
-**What is left.** Since workers race their sources, `TestSourcesThatDripGainLittleFromAnHonestOneThatIsMostlyBusy` passes, and so do liars that drip at 700 KiB/s, a little under the 900 that are appended. If honest links carry only 1,100 KiB/s, such liars still leave the consumer behind after a minute. `TestSourcesThatDripJustUnderTheLoadGainLittleWhereHonestLinksAreNearlyFull` is marked for that. Judging sources by their rates of bytes was weighed and not built, since on a link that really is full, a liar that sends hardest would have the honest ones replaced.
+**What is left.** Since workers race their sources, `TestSourcesThatDripGainLittleFromAnHonestOneThatIsMostlyBusy` passes, and so do liars that drip at 700 KiB/s, a little under the 900 that are appended. If honest links carry only 1,100 KiB/s, liars that drip at 800 still leave the consumer behind after a minute. `TestSourcesThatDripJustUnderTheLoadGainLittleWhereHonestLinksAreNearlyFull` is marked for that. Judging sources by their rates of bytes was weighed and not built, since on a link that really is full, a liar that sends hardest would have the honest ones replaced.
 
 ## On real sockets
 
