@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
@@ -25,13 +26,21 @@ func CheckErases(ctx context.Context, b bucket.Bucket, c *identity.Cluster, fold
 	if i := slices.IndexFunc(c.Config.Topics, func(t *wire.Topic) bool { return t.ArchiveAge > 0 }); i >= 0 && slices.Contains(folders, BackupFolder) {
 		aged = append(aged, place{c.Config.Topics[i].Name, BackupFolder, recentList})
 	}
+	var untold atomic.Bool // of some folder, which must not hide what is known of a later one
 	err = all(inOrder(ctx, each(aged), eighth, func(ctx context.Context, p place) (int, error) {
 		days, err := b.CheckErases(ctx, p.folder, p.witness)
+		if errors.Is(err, bucket.ErrUntold) {
+			untold.Store(true)
+			return days, nil
+		}
 		if errors.Is(err, bucket.ErrKeepsVersions) {
 			err = fmt.Errorf("the archive_age of %s would erase nothing, since %w: mend that, or give --keep-old-versions", p.topic, err)
 		}
 		return days, err
 	}), func(more int) { days = max(days, more) })
+	if err == nil && untold.Load() {
+		err = bucket.ErrUntold
+	}
 	return days, err
 }
 

@@ -82,3 +82,23 @@ func TestAnAgeIsRefusedWhereOldBackupsWouldKeepItsEvents(t *testing.T) {
 		wantError(c, err, "would erase nothing")
 	})
 }
+
+// topicsUntold cannot yet say whether a topic's folder is replicated.
+type topicsUntold struct{ onlyTopicsErased }
+
+func (b topicsUntold) CheckErases(ctx context.Context, folder, witness string) (int, error) {
+	if folder != BackupFolder {
+		return 0, bucket.ErrUntold
+	}
+	return b.onlyTopicsErased.CheckErases(ctx, folder, witness)
+}
+
+func TestAFolderOfWhichNothingIsKnownHidesNoRefusalOfAnother(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(1)
+		c.config.ArchiveAge = int64(time.Hour)
+		a := c.archiver(topicsUntold{onlyTopicsErased{newMemory()}}, 0)
+		a.BacksUp = true
+		wantError(c, a.Run(c.Context()), "would erase nothing")
+	})
+}

@@ -28,3 +28,5 @@ A suspended bucket that hid its settings passed at first, and a row of the test 
 **Test.** `TestAReplicatedBucketErasesNothingWhateverItsOwnRules` is on a mock, and three of its cases failed before. SeaweedFS still passes, with no replica. No service that replicates was run.
 
 **Cost.** One or two more requests for each aged topic of a versioned bucket, every 30 s. An archiver with an age and a replicated bucket needs the flag, which also ends the check of the bucket's own rules. A key that may not ask misses a rule that leaves out the head.
+
+**The check of replicas hid another refusal.** An earlier fault's script showed it. Where a bucket would not say whether a new topic's folder was replicated, the check stopped there. So the archiver started though no rule covered its backups, and then refused each of them with a warning. The check now goes on to the other folders. `TestAFolderOfWhichNothingIsKnownHidesNoRefusalOfAnother` shows it.
