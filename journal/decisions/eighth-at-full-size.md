@@ -103,3 +103,67 @@ Two stores' machines were reported to lack some links after the last run, and I 
 - **The ration dived just after an outage,** to 27,000 events/s, since it went by commits and there had been none.
 - **Workers swapped sources 2.3 times a second each.** At 800,000/s that brought the copies back up to 4.6, since a swap bought a second copy of what was already on its way.
 - The first second was as bad with `501efc81`, at 707. So the hosts decided that.
+
+## The third cluster: which goals hold
+
+It ran `18ac5287`, and `0b27131f` in turn where a row says so. Hosts were more crowded still, with 71 to 110 cores stolen. Each figure is one run. No run lost an event or a lane. Two later changes missed it: the ration's ignoring of what slow workers read ahead, and the ranking of sources that keep a voucher.
+
+| Case | Goal | Result | `0b27131f` |
+|---|---|---|---|
+| `brief-day.toml` | It passes, and is usual in 10 s | **It passed,** at just 10 s | |
+| `power.toml`, twice | The same | **Missed:** 13.9 and 15.0 s. The outages lasted 6.5 and 6.4 s | 19.8 s, between the two |
+| `worst.toml` | It passes, and is level in 20 s after each upset | Level 17, 9 and 18 s after the rush, the freeze and the kill, with all 64 million delivered. **It failed** on the check of hostile workers, since 349 lanes were late after the rush. They had held none of those | |
+| `ramp-liars.toml` | Delivery stays above 90% of its peak, and the group within 3 s | **Missed.** It averaged 790,000/s over 17 s, but single seconds had 500,000 to 1,120,000. The backlog reached 1.45 million, which is about 2 s. It failed the same check | |
+| The highest rate with no liar | 1,000,000/s | **Missed narrowly.** 800,000 held, and it averaged 966,000 over nine seconds | |
+| The same beside two liars | 800,000/s | **Missed narrowly,** at 790,000 | |
+| p50 and p99 at 400,000/s | Twice the limit, which was 23 / 36 | 45 / 77, so 2.0 and **2.1** times | |
+| The middle second's p99 beside two liars | Twice the limit, which was 44 | **About 155, or 3.5 times,** with 110 cores stolen | About 135, with 94 stolen |
+| The first second's p99 | Twice the usual | **1.4 to 3 times,** at 110 to 315 | 594 and 276 |
+
+**The main job's own number got worse in that pair.** Over 28 s beside two liars it had 60 / 686, where `0b27131f` had 74 / 264. Hostile workers' lanes set that p99, and [they now keep a lane](notice.md) for 9.5 s where they kept it for 6.9. The other lanes had 163, against 223.
+
+At 800,000/s a store sent its workers 82 MB/s and its siblings 70. On the first cluster it had sent 91 and 97, at 750,000. Pulls fell from 9 MB/s to 3.
+
+### Where the time goes now, at 400,000 events/s
+
+| Since the relay | Half of the members | A quorum | The last | Who was last |
+|---|---|---|---|---|
+| It has reached a store | 3.3 / 7.9 | 3.8 / 8.8 | 6.2 / 47 | One store, for 10% |
+| It is on disk | 6.5 / 12 | 7.5 / 15 | 13 / 57 | The same, for 12% |
+| The voter knows that | 8.6 / 15 | 9.8 / 19 | 17 / 68 | One member, for 22% |
+| Its block is proposed | 21 / 35 | 22 / 35 | 24 / 54 | One voter, for 51% |
+| It is decided | 27 / 43 | 28 / 44 | 30 / 61 | The same, for 51% |
+| It is executed | 28 / 44 | 28 / 44 | 33 / 80 | The same, for 35% |
+| A worker has three copies | | | 37 / 61 | |
+
+The mean event had waited 5.1 ms in its producer, and 1.9 at its relay. The limit is counted [as before](where-time-goes.md#the-seventh-release-at-full-size). This is the middle machine's time in percent, with the highest in brackets:
+
+| Machines | Computing | In the kernel, mostly sending | Stolen | Idle | In / out, MB/s | Disk busy |
+|---|---|---|---|---|---|---|
+| Producers | 11 | 11 | 5 (65) | 72 | 1 / 21 | |
+| Relays | 9 | 18 | 2 (53) | 64 | 15 / 99 (207) | |
+| Stores | 13 | 26 | 5 (60) | 54 | 116 / 82 (131) | 27 (35) |
+| Voters | 16 | 21 | 9 (23) | 53 | 26 / 14 | 11 |
+| Workers | 7 | 12 | 2 (54) | 80 | 8 / 0 | |
+
+## On one machine
+
+`daba16eb` had most of the cures, and ran in turn with `0b27131f` on a quiet machine of 32 cores. Runs lasted 9 to 12 s, and the last had [the command for eight cores](short-of-processors.md#the-main-job-on-eight-cores).
+
+| Case | `daba16eb` | `0b27131f` |
+|---|---|---|
+| 110,000/s: p99 | 72, 93, 77 | 96, 75, 83 |
+| Its µs an event | 146, 158, 151 | 169, 156, 160 |
+| `with-stores.toml`: p99 | 38, 37, 38 | 37, 36, 39 |
+| Its µs an event | 273, 271, 277 | 297, 284, 298 |
+| Eight cores: handled, of acknowledged | 0.92, **0.75, 0.77** | 0.09, 0.60, 0.64 |
+| Its lanes lost | **17, 22, 11** | 43, 8, 15 |
+
+## What stands in the way
+
+- **Five sixths of each copy still crosses between a member's stores,** and counts at both ends. That is a third of a store's bytes with no liar. Without it the roofline would be half as high again, but stores would have to hold lanes and not streams, which needs another format.
+- **Loads are uneven.** At the wall the busiest store sent its workers twice what the mean one did. Evening them out by moving workers made recovery slower.
+- **An outage's arithmetic.** To be level 10 s after an outage of 6.5 s, with a second to start, delivery must average 690,000/s beside liars. It averaged 650,000 and 720,000 once it had started, and the last lanes then took another 2 to 4 s.
+- **The wait for a block** is 12 of the typical event's 45 ms, and [quicker reports cost more frames than they save](reports-in-time.md).
+- **Beside two liars a worker needs three of five members,** so a slow store at each of three sets the tail. The mean wait for the third copy was 17 ms there, against 5.
+- No packets were saved. The shorter beat added some.
