@@ -25,14 +25,16 @@ func (l *load) sentByHomes(b *brokerNode) (bytes []int) {
 func TestWorkersThatAllCameToOneHomeAreSpreadWithoutAPause(t *testing.T) {
 	t.Parallel()
 	const rate = 300
-	s := site{stores: 2, relays: 1, lanes: 24, producers: 4, workers: 24, eventBytes: 32 << 10, oneGroup: true, roundTrip: time.Millisecond}
+	s := site{stores: 3, relays: 1, lanes: 24, producers: 4, workers: 24, eventBytes: 32 << 10, oneGroup: true, roundTrip: time.Millisecond}
 	result := playLoad(1, s, func(l *load) {
 		for _, b := range l.brokers {
-			b.stores[1].kill()
-			b.stores[1].keepDown(2 * time.Second)
+			for _, store := range b.stores[1:] {
+				store.kill()
+				store.keepDown(2 * time.Second)
+			}
 		}
 		l.phase(rate, 2*time.Second)
-		if p := l.phase(rate, 3*time.Second); p.p99 > 100*time.Millisecond || l.lanesLost > 0 {
+		if p := l.phase(rate, 6*time.Second); p.p99 > 100*time.Millisecond || l.lanesLost > 0 {
 			t.Errorf("the p99 was %v meanwhile, and %d lanes were lost", p.p99, l.lanesLost)
 		}
 		var before [][]int
@@ -41,8 +43,12 @@ func TestWorkersThatAllCameToOneHomeAreSpreadWithoutAPause(t *testing.T) {
 		}
 		l.phase(rate, time.Second)
 		for i, b := range l.brokers {
-			now := l.sentByHomes(b)
-			if sent := []int{now[0] - before[i][0], now[1] - before[i][1]}; slices.Max(sent) > 3*slices.Min(sent) {
+			sent, all := l.sentByHomes(b), 0
+			for k := range sent {
+				sent[k] -= before[i][k]
+				all += sent[k]
+			}
+			if slices.Max(sent) > all*3/4 {
 				t.Errorf("the homes of member %d sent %v bytes in a second", i, sent)
 			}
 		}

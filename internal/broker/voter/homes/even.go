@@ -22,10 +22,14 @@ const (
 	trafficSpan = 4 * time.Second
 	// A worker counts for idleLoad bytes a second beyond that, so that workers are spread before a backlog flows.
 	idleLoad = 128 << 10
+	// Workers change their sources several times a second. So one counts by the part of about readingSpan in which it has read
+	// here, and for at least leastReading, since it may begin to.
+	readingSpan, leastReading = 10 * time.Second, 0.2
 	// A home may have so much more than its part: evenEnough of it, and at a full share at least leastExcess bytes a second.
-	evenEnough, leastExcess = 1.0 / 6, 1 << 20
-	// One with farTooMuch times its part moves even workers that are behind.
-	farTooMuch = 1.5
+	evenEnough, leastExcess = 1.0 / 4, 1 << 20
+	// After idleAfter of that, it loses workers that are idle there, which costs them nothing. One that is reading must begin its lanes
+	// again. So that goes only from a home that is late, or has had too much for readingAfter and has farTooMuch times its part.
+	idleAfter, readingAfter, farTooMuch, late = time.Second, 4 * time.Second, 1.5, 100
 	// A home that is later than the fullest by more than asLate gets none of its workers, since they would only leave it again.
 	asLate = 20
 	// A worker counts at its new home for moveTakes, whether or not it has come, and is then left alone until settleFor.
@@ -35,7 +39,8 @@ const (
 
 // evening is what the voter keeps to deal out workers.
 type evening struct {
-	traffic lane.Table[float64] // bytes a second
+	traffic lane.Table[float64]       // bytes a second
+	reading map[wire.WorkerID]float64 // the part of the time
 	at      time.Time
 	moves   map[wire.WorkerID]move
 }
@@ -45,17 +50,19 @@ type move struct {
 	at time.Time
 }
 
-// pile is some of a home's workers, and their bytes a second.
+// pile is a home's workers, and their bytes a second.
 type pile struct {
 	*served
 	lateness uint32
 	load     float64
 	movable  []weighed
+	far      bool // it had far too much before this round's moves
 }
 
 type weighed struct {
-	id   wire.WorkerID
-	load float64
+	id      wire.WorkerID
+	load    float64
+	reading bool
 }
 
 func (h *served) share() float64 { return max(1-float64(h.cut)/100, 1e-3) }
@@ -77,14 +84,26 @@ func (v *Homes) evenOut() {
 	if now.Sub(e.at) < evenEvery {
 		return
 	}
-	e.age(now)
-	// Those that are idle here are spread apart from the rest, so that each is well placed when it begins to read.
-	for _, reading := range []bool{true, false} {
-		piles := v.piles(reading)
-		for n := 0; n < maxMoves && e.moveOne(piles); n++ {
-			v.cfg.Loop.Measures().Changed(now, measure.MovedWorker, "that evens out the homes")
-		}
+	for i := 0; i < len(v.homes) && now.Sub(e.at) > 2*evenEvery; i++ {
+		v.homes[i].evenAt = now // an outage shows nothing
 	}
+	e.age(now)
+	maps.DeleteFunc(e.reading, func(id wire.WorkerID, _ float64) bool { return v.present[id] == nil })
+	piles := v.piles()
+	for n := 0; n < maxMoves && e.moveOne(piles); n++ {
+		v.cfg.Loop.Measures().Changed(now, measure.MovedWorker, "that evens out the homes")
+	}
+}
+
+// follow takes a sample of whether a worker reads here, and returns the part of its lanes' bytes that it counts for.
+func (e *evening) follow(id wire.WorkerID, reading bool) float64 {
+	part, sample := measure.Average[float64]{Mean: cmp.Or(e.reading[id], 0.5)}, leastReading
+	if reading {
+		sample = 1
+	}
+	part.Add(sample, int(readingSpan/evenEvery))
+	e.reading[id] = part.Mean
+	return part.Mean
 }
 
 func (e *evening) age(now time.Time) {
@@ -100,7 +119,7 @@ func (e *evening) age(now time.Time) {
 }
 
 // piles leaves out homes of earlier releases, which give no address.
-func (v *Homes) piles(reading bool) (piles []*pile) {
+func (v *Homes) piles() (piles []*pile) {
 	e, of, stores := &v.evening, map[*served]*pile{}, v.cfg.Stores()
 	for _, h := range v.homes {
 		if i := slices.IndexFunc(stores, func(c *wire.StoreCondition) bool { return c.Address == h.address }); i >= 0 {
@@ -111,15 +130,17 @@ func (v *Homes) piles(reading bool) (piles []*pile) {
 	for _, id := range slices.Sorted(maps.Keys(v.present)) {
 		h := v.present[id]
 		w, live := v.latest.Workers.Get(id)
-		if !live || of[h] == nil || reading != (h.wants[id] != nil) {
+		if !live || of[h] == nil {
 			continue
 		}
 		load := float64(idleLoad)
 		for _, g := range w.Assignment.GetGrants() {
 			load += e.traffic.Get(w.Topics.Lane(g.Strand()))
 		}
+		reading := h.wants[id] != nil
+		load *= e.follow(id, reading)
 		if m, moved := e.moves[id]; !moved {
-			of[h].movable = append(of[h].movable, weighed{id, load})
+			of[h].movable = append(of[h].movable, weighed{id, load, reading})
 		} else if e.at.Sub(m.at) < moveTakes && of[m.to] != nil {
 			h = m.to
 		}
@@ -137,31 +158,38 @@ func (e *evening) moveOne(piles []*pile) bool {
 	slices.SortStableFunc(piles, byLevel)
 	for _, from := range slices.Backward(piles) {
 		part := load * from.share() / shares
-		if from.load <= part*(1+evenEnough) || from.cut == 0 && from.load < part+leastExcess || len(from.movable) == 0 {
+		if from.load <= part*(1+evenEnough) || from.cut == 0 && from.load < part+leastExcess {
+			from.evenAt = e.at
 			continue
 		}
-		to, w, i := bestMove(from, piles)
+		lasted := e.at.Sub(from.evenAt)
+		from.far = from.far || from.load > farTooMuch*part
+		if lasted <= idleAfter && from.cut == 0 {
+			continue
+		}
+		readers := from.cut > 0 || from.lateness >= late || from.far && lasted > readingAfter
+		to, w, i := bestMove(from, piles, readers)
 		// A move that nearly swaps the two levels would be undone by noise.
-		if to.level(w.load) > from.level(-w.load/4) {
+		if to == nil || to.level(w.load) > from.level(-w.load/4) {
 			continue
 		}
 		from.load, to.load, from.movable = from.load-w.load, to.load+w.load, slices.Delete(from.movable, i, i+1)
-		from.moves = append(from.moves, &wire.HomeMove{Worker: uint64(w.id), Address: to.address, Must: from.load+w.load > farTooMuch*part})
+		from.moves = append(from.moves, &wire.HomeMove{Worker: uint64(w.id), Address: to.address, Must: from.far && readers})
 		e.moves[w.id] = move{to.served, e.at}
 		return true
 	}
 	return false
 }
 
-// bestMove returns the move that most lowers the greater of two levels, and the worker's index.
-func bestMove(from *pile, piles []*pile) (to *pile, best weighed, index int) {
+// bestMove returns the move that most lowers the greater of two levels, if there is any, and the worker's index.
+func bestMove(from *pile, piles []*pile, readers bool) (to *pile, best weighed, index int) {
 	least := math.Inf(1)
 	for _, other := range piles {
 		if other.lateness > from.lateness+asLate {
 			continue
 		}
 		for i, w := range from.movable {
-			if level := max(from.level(-w.load), other.level(w.load)); level < least {
+			if level := max(from.level(-w.load), other.level(w.load)); level < least && (readers || !w.reading) {
 				to, best, index, least = other, w, i, level
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -16,14 +17,16 @@ func heap(seed uint64, workers int) (piles []*pile) {
 	}
 	r := rand.New(rand.NewPCG(seed, 0))
 	for i := range workers {
-		w := weighed{wire.WorkerID(i), (1 + 4*r.Float64()) * (1 << 20)}
+		w := weighed{wire.WorkerID(i), (1 + 4*r.Float64()) * (1 << 20), i%2 == 0}
 		piles[0].load, piles[0].movable = piles[0].load+w.load, append(piles[0].movable, w)
 	}
 	return piles
 }
 
-func settle(piles []*pile) (moves int) {
-	e, sorted := evening{moves: map[wire.WorkerID]move{}}, slices.Clone(piles)
+func settle(piles []*pile) int { return settleAfter(piles, time.Minute) }
+
+func settleAfter(piles []*pile, uneven time.Duration) (moves int) {
+	e, sorted := evening{at: time.Time{}.Add(uneven), moves: map[wire.WorkerID]move{}}, slices.Clone(piles)
 	for e.moveOne(sorted) {
 		moves++
 	}
@@ -55,9 +58,27 @@ func TestNoWorkerIsMovedToALaterHomeOrForALightLoad(t *testing.T) {
 	}
 	light := heap(1, 0)
 	for i := range 6 {
-		light[0].load, light[0].movable = light[0].load+idleLoad, append(light[0].movable, weighed{wire.WorkerID(i), idleLoad})
+		light[0].load, light[0].movable = light[0].load+idleLoad, append(light[0].movable, weighed{wire.WorkerID(i), idleLoad, false})
 	}
 	if moves := settle(light); moves > 0 {
 		t.Errorf("%d idle workers were moved", moves)
+	}
+}
+
+func TestWorkersThatAreReadingMoveOnlyFromALateHomeOrAfterSeconds(t *testing.T) {
+	for _, c := range []struct {
+		uneven        time.Duration
+		lateness      uint32
+		idle, readers bool
+	}{{idleAfter, late, false, false}, {2 * idleAfter, 0, true, false}, {2 * idleAfter, late, true, true}, {2 * readingAfter, 0, true, true}} {
+		piles := heap(1, 120)
+		piles[0].lateness = c.lateness
+		settleAfter(piles, c.uneven)
+		moved := func(odd uint64) bool {
+			return slices.ContainsFunc(piles[0].moves, func(m *wire.HomeMove) bool { return m.Worker%2 == odd })
+		}
+		if moved(1) != c.idle || moved(0) != c.readers {
+			t.Errorf("%+v: idle workers moved: %v, and readers: %v", c, moved(1), moved(0))
+		}
 	}
 }
