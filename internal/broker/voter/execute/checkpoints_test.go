@@ -23,7 +23,7 @@ func (noStores) Conditions() []*wire.StoreCondition                            {
 func (noStores) File(loop.Loop, payloads.Chapter, chapter.Table, func([]bool)) {}
 
 // executeBacklog returns how long a backlog of about thirty chapters takes, and how long execution stood still at most.
-func executeBacklog(t *testing.T, blockTime, syncTime time.Duration) (took, longestStop time.Duration) {
+func executeBacklog(t *testing.T, blockTime, syncTime, flushTime time.Duration) (took, longestStop time.Duration) {
 	keys := identitytest.New(4, 1, func(c *wire.Cluster) { c.Settings.RetentionBytes, c.Settings.CheckpointBytes = 1<<40, 256<<10 }).Cheap()
 	world := simhost.New(1)
 	machine := world.Machine("broker")
@@ -37,7 +37,7 @@ func executeBacklog(t *testing.T, blockTime, syncTime time.Duration) (took, long
 	e := New(Config{
 		Loop: process.Loop, Trust: identity.NewTrust(keys.Cluster), Notary: keys.Notary(0), Store: store, Stores: noStores{},
 		Machine: state.New(keys.Cluster), Genesis: keys.Cluster, Log: process.Log, Fatal: func(err error) { t.Fatal(err) },
-		Flush: func(_ uint64, done func()) { done() }, Checkpointed: func(datadir.Condition) {}, Stable: func(uint64) {},
+		Flush: func(_ uint64, done func()) { process.Loop.After(flushTime, done) }, Checkpointed: func(datadir.Condition) {}, Stable: func(uint64) {},
 		Executed: func(ex *state.Executed) {
 			world.Signed()
 			if executed++; ex.Height != executed {
@@ -68,12 +68,21 @@ func executeBacklog(t *testing.T, blockTime, syncTime time.Duration) (took, long
 // A broker that did the two in turn would be at its slowest just when it is behind.
 func TestABacklogIsExecutedWhileItsCheckpointsAreWritten(t *testing.T) {
 	const blockTime, syncTime = 25 * time.Millisecond, 80 * time.Millisecond
-	executing, _ := executeBacklog(t, blockTime, 0)
-	writing, _ := executeBacklog(t, 0, syncTime)
+	executing, _ := executeBacklog(t, blockTime, 0, 0)
+	writing, _ := executeBacklog(t, 0, syncTime, 0)
 	if writing < executing/2 || writing > executing {
 		t.Fatalf("writing alone takes %v, which should be a little less than the %v of executing", writing, executing)
 	}
-	if both, stop := executeBacklog(t, blockTime, syncTime); both > executing*21/20 || stop > blockTime {
+	if both, stop := executeBacklog(t, blockTime, syncTime, 0); both > executing*21/20 || stop > blockTime {
 		t.Errorf("it took %v where executing alone takes %v, and once stood still for %v", both, executing, stop)
+	}
+}
+
+// In a backlog the slowest store's writes take about as long as a chapter does, and each checkpoint waits for those.
+func TestCheckpointsWaitForTheStoresTogether(t *testing.T) {
+	const blockTime, syncTime, flushTime = 25 * time.Millisecond, 40 * time.Millisecond, 600 * time.Millisecond
+	executing, _ := executeBacklog(t, blockTime, 0, 0)
+	if took, stop := executeBacklog(t, blockTime, syncTime, flushTime); took > executing*21/20 || stop > blockTime {
+		t.Errorf("it took %v where executing alone takes %v, and once stood still for %v", took, executing, stop)
 	}
 }
