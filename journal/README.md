@@ -48,6 +48,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [crowded-stores](decisions/crowded-stores.md) | Each store gets the share of streams, workers and kept lanes that it can carry |
 | [load-steps](decisions/load-steps.md) | A new load gets its segments and grants at once |
 | [delivery-costs](decisions/delivery-costs.md) | A worker checks only the signatures that an event rests on, and keeps one copy |
+| [even-stores](decisions/even-stores.md) | Workers are dealt out by bytes, and a store with a queue keeps what it has carried |
 | [busy-homes](decisions/busy-homes.md) | Frames share signatures, and blocks that wait for a feed share a frame |
 | [many-producers](decisions/many-producers.md) | The budget of batches grows for a crowd |
 | [voter-ceiling](decisions/voter-ceiling.md) | The voter keeps every lane's chain, in flat rows |

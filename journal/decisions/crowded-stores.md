@@ -1,5 +1,7 @@
 # Each store gets the share that it can carry
 
+**Workers now [move by bytes](even-stores.md),** and are no longer turned away by lot. That entry also adds links.
+
 ## The problem
 
 Every lane's events lie at all of a member's stores, so one slow store makes the whole member slow. In a run of `worst.toml` on 268 crowded machines, two members had stores whose hosts lost about 3.5 of 6 cores throughout. They then sent workers 4,000 to 60,000 events/s, where the three good members sent 125,000 to 490,000. Beside two liars that was too few, and the run collapsed.

@@ -52,11 +52,12 @@ func (f *Feed) tellWant(id wire.WorkerID) {
 				}
 			}
 		}
+		want.Idle = want.Lanes == nil
 	}
-	if slices.Equal(want.Lanes, told.GetLanes()) && slices.Equal(want.FarBehind, told.GetFarBehind()) {
+	if want.Idle == told.GetIdle() && slices.Equal(want.Lanes, told.GetLanes()) && slices.Equal(want.FarBehind, told.GetFarBehind()) {
 		return
 	}
-	if f.wants.told[id] = want; want.Lanes == nil {
+	if f.wants.told[id] = want; want.Lanes == nil && !want.Idle {
 		delete(f.wants.told, id)
 	}
 	f.cfg.Want(want)

@@ -124,7 +124,7 @@ func (r *rig) startStore(m *simhost.Machine, address string) *testStore {
 	s.Process, s.trust, s.disk = r.start(m)
 	s.Store = Start(Config{
 		Loop: s.Loop, Network: breaking{s.Network, &r.breaker}, Trust: s.trust, Self: self, Address: address, Disk: s.disk,
-		Credential: r.keys.Credential(self, identity.Broker), Log: s.Log, Fatal: r.fatal, Serving: func(bool) {},
+		Credential: r.keys.Credential(self, identity.Broker), Log: s.Log, Fatal: r.fatal, Serving: func(bool) {}, Cut: func(uint32) {},
 	})
 	return s
 }

@@ -44,6 +44,7 @@ type sibling struct {
 	live, bulk storelink.Caller
 	links      []*transport.Link
 	heardAt    atomic.Pointer[time.Time] // its last live frame, which is read off the loop
+	timing     timing
 }
 
 func (ss *siblings) follow(connected []*wire.SiblingStore) {
@@ -116,10 +117,9 @@ func (ss *siblings) tellExpected(c *storelink.Caller) {
 // tick is told whether this store itself is unlisted or set aside.
 func (ss *siblings) tick(unlisted bool) {
 	for _, s := range ss.all {
-		for _, c := range []*storelink.Caller{&s.live, &s.bulk} {
-			if c.Tick(ss.cfg.Loop.Now()); c.Quiet() >= probeAfter {
-				c.Probe()
-			}
+		s.live.Tick(ss.cfg.Loop.Now())
+		if s.bulk.Tick(ss.cfg.Loop.Now()); s.bulk.Quiet() >= probeAfter {
+			s.bulk.Probe()
 		}
 		patience := closeAfter
 		// The voter has set one of the two aside. Homes go on without it, and peers must not wait behind its reads.
@@ -132,6 +132,7 @@ func (ss *siblings) tick(unlisted bool) {
 			s.bulk.CloseIfSilent(patience)
 		}
 		s.live.CloseIfDeaf(patience)
+		s.timing.tick(ss.cfg.Loop, &s.live)
 	}
 }
 

@@ -24,6 +24,7 @@ const (
 	oneLags      reason = "a source is behind or often late"
 	warned       reason = "the group warned that a lane would stall"
 	cameBack     reason = "a broker that it had left is due another try"
+	movedHome    reason = "its member has a better store for it"
 
 	disconnected reason = "the connection ended"
 	refused      reason = "the broker refused it"

@@ -929,6 +929,8 @@ type StoreCondition struct {
 	Problems           []*Problem `protobuf:"bytes,30,rep,name=problems,proto3" json:"problems,omitempty"`                                                // by its own word
 	Linking            bool       `protobuf:"varint,41,opt,name=linking,proto3" json:"linking,omitempty"`                                                 // it came into service so lately that its links may yet be coming up
 	CutPercent         uint32     `protobuf:"varint,40,opt,name=cut_percent,json=cutPercent,proto3" json:"cut_percent,omitempty"`                         // by which its share of the member's work is less than a well store's
+	Crowded            bool       `protobuf:"varint,45,opt,name=crowded,proto3" json:"crowded,omitempty"`                                                 // its siblings wait for it, or for half of them
+	Lateness           uint32     `protobuf:"varint,46,opt,name=lateness,proto3" json:"lateness,omitempty"`                                               // from 100 on, that holds up its member
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1085,6 +1087,20 @@ func (x *StoreCondition) GetLinking() bool {
 func (x *StoreCondition) GetCutPercent() uint32 {
 	if x != nil {
 		return x.CutPercent
+	}
+	return 0
+}
+
+func (x *StoreCondition) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
+}
+
+func (x *StoreCondition) GetLateness() uint32 {
+	if x != nil {
+		return x.Lateness
 	}
 	return 0
 }
@@ -1379,7 +1395,7 @@ const file_front_proto_rawDesc = "" +
 	"\n" +
 	"RECOVERING\x10\x01\x12\n" +
 	"\n" +
-	"\x06VOTING\x10\x02\"\x99\x05\n" +
+	"\x06VOTING\x10\x02\"\xcf\x05\n" +
 	"\x0eStoreCondition\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x124\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1e.tallylog.StoreCondition.StateR\x05state\x12\x0e\n" +
@@ -1402,7 +1418,9 @@ const file_front_proto_rawDesc = "" +
 	"\bproblems\x18\x1e \x03(\v2\x11.tallylog.ProblemR\bproblems\x12\x18\n" +
 	"\alinking\x18) \x01(\bR\alinking\x12\x1f\n" +
 	"\vcut_percent\x18( \x01(\rR\n" +
-	"cutPercent\"G\n" +
+	"cutPercent\x12\x18\n" +
+	"\acrowded\x18- \x01(\bR\acrowded\x12\x1a\n" +
+	"\blateness\x18. \x01(\rR\blateness\"G\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x00\x12\v\n" +
 	"\aSERVING\x10\x01\x12\b\n" +

@@ -30,6 +30,8 @@ type HomeWant struct {
 	FarBehind     []uint32               `protobuf:"varint,4,rep,packed,name=far_behind,json=farBehind,proto3" json:"far_behind,omitempty"`    // those of them that need no rows, in order
 	Debts         *Debts                 `protobuf:"bytes,8,opt,name=debts,proto3" json:"debts,omitempty"`                                     // from version 7 of the rules, with no worker: all that the home owes now
 	CutPercent    *uint32                `protobuf:"varint,20,opt,name=cut_percent,json=cutPercent,proto3,oneof" json:"cut_percent,omitempty"` // with no worker: as in the VoterState that the home now follows
+	Address       string                 `protobuf:"bytes,21,opt,name=address,proto3" json:"address,omitempty"`                                // with that: where workers dial the home
+	Idle          bool                   `protobuf:"varint,22,opt,name=idle,proto3" json:"idle,omitempty"`                                     // with no lanes: the worker is connected all the same
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,20 @@ func (x *HomeWant) GetCutPercent() uint32 {
 	return 0
 }
 
+func (x *HomeWant) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *HomeWant) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
+}
+
 // HomeBlock is one home's part of an executed block. The frame's body is a HomeChanges.
 type HomeBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -115,6 +131,7 @@ type HomeBlock struct {
 	Elsewhere     []uint64               `protobuf:"varint,4,rep,packed,name=elsewhere,proto3" json:"elsewhere,omitempty"` // workers that it wants, and that a later home has, in order
 	Gathered      *LaneList              `protobuf:"bytes,5,opt,name=gathered,proto3" json:"gathered,omitempty"`           // the lanes that get rows, if those have changed
 	Height        uint64                 `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`              // that the rows' running hashes cover, or 0
+	Moves         []*HomeMove            `protobuf:"bytes,21,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +208,74 @@ func (x *HomeBlock) GetHeight() uint64 {
 	return 0
 }
 
+func (x *HomeBlock) GetMoves() []*HomeMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// HomeMove has a worker told to go to another of the member's homes.
+type HomeMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Must          bool                   `protobuf:"varint,3,opt,name=must,proto3" json:"must,omitempty"` // its home has far too much, and turns it away if it stays
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HomeMove) Reset() {
+	*x = HomeMove{}
+	mi := &file_home_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HomeMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HomeMove) ProtoMessage() {}
+
+func (x *HomeMove) ProtoReflect() protoreflect.Message {
+	mi := &file_home_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HomeMove.ProtoReflect.Descriptor instead.
+func (*HomeMove) Descriptor() ([]byte, []int) {
+	return file_home_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HomeMove) GetWorker() uint64 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *HomeMove) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *HomeMove) GetMust() bool {
+	if x != nil {
+		return x.Must
+	}
+	return false
+}
+
 type LaneList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lanes         []uint64               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"` // each has its topic in the upper half
@@ -200,7 +285,7 @@ type LaneList struct {
 
 func (x *LaneList) Reset() {
 	*x = LaneList{}
-	mi := &file_home_proto_msgTypes[2]
+	mi := &file_home_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +297,7 @@ func (x *LaneList) String() string {
 func (*LaneList) ProtoMessage() {}
 
 func (x *LaneList) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[2]
+	mi := &file_home_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +310,7 @@ func (x *LaneList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneList.ProtoReflect.Descriptor instead.
 func (*LaneList) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{2}
+	return file_home_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LaneList) GetLanes() []uint64 {
@@ -249,7 +334,7 @@ type HomeRun struct {
 
 func (x *HomeRun) Reset() {
 	*x = HomeRun{}
-	mi := &file_home_proto_msgTypes[3]
+	mi := &file_home_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +346,7 @@ func (x *HomeRun) String() string {
 func (*HomeRun) ProtoMessage() {}
 
 func (x *HomeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[3]
+	mi := &file_home_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +359,7 @@ func (x *HomeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeRun.ProtoReflect.Descriptor instead.
 func (*HomeRun) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{3}
+	return file_home_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HomeRun) GetTopic() uint32 {
@@ -334,7 +419,7 @@ type HomeChanges struct {
 
 func (x *HomeChanges) Reset() {
 	*x = HomeChanges{}
-	mi := &file_home_proto_msgTypes[4]
+	mi := &file_home_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +431,7 @@ func (x *HomeChanges) String() string {
 func (*HomeChanges) ProtoMessage() {}
 
 func (x *HomeChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[4]
+	mi := &file_home_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +444,7 @@ func (x *HomeChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeChanges.ProtoReflect.Descriptor instead.
 func (*HomeChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{4}
+	return file_home_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HomeChanges) GetHeight() uint64 {
@@ -416,7 +501,7 @@ type TopicChanges struct {
 
 func (x *TopicChanges) Reset() {
 	*x = TopicChanges{}
-	mi := &file_home_proto_msgTypes[5]
+	mi := &file_home_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +513,7 @@ func (x *TopicChanges) String() string {
 func (*TopicChanges) ProtoMessage() {}
 
 func (x *TopicChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[5]
+	mi := &file_home_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +526,7 @@ func (x *TopicChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicChanges.ProtoReflect.Descriptor instead.
 func (*TopicChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{5}
+	return file_home_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TopicChanges) GetTopic() uint32 {
@@ -482,7 +567,7 @@ type WorkerChanges struct {
 
 func (x *WorkerChanges) Reset() {
 	*x = WorkerChanges{}
-	mi := &file_home_proto_msgTypes[6]
+	mi := &file_home_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +579,7 @@ func (x *WorkerChanges) String() string {
 func (*WorkerChanges) ProtoMessage() {}
 
 func (x *WorkerChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[6]
+	mi := &file_home_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +592,7 @@ func (x *WorkerChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerChanges.ProtoReflect.Descriptor instead.
 func (*WorkerChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{6}
+	return file_home_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkerChanges) GetChanged() []*LiveWorker {
@@ -539,7 +624,7 @@ type LiveWorker struct {
 
 func (x *LiveWorker) Reset() {
 	*x = LiveWorker{}
-	mi := &file_home_proto_msgTypes[7]
+	mi := &file_home_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +636,7 @@ func (x *LiveWorker) String() string {
 func (*LiveWorker) ProtoMessage() {}
 
 func (x *LiveWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[7]
+	mi := &file_home_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +649,7 @@ func (x *LiveWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveWorker.ProtoReflect.Descriptor instead.
 func (*LiveWorker) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{7}
+	return file_home_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LiveWorker) GetGroup() string {
@@ -626,7 +711,7 @@ type RowsCall struct {
 
 func (x *RowsCall) Reset() {
 	*x = RowsCall{}
-	mi := &file_home_proto_msgTypes[8]
+	mi := &file_home_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +723,7 @@ func (x *RowsCall) String() string {
 func (*RowsCall) ProtoMessage() {}
 
 func (x *RowsCall) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[8]
+	mi := &file_home_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +736,7 @@ func (x *RowsCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsCall.ProtoReflect.Descriptor instead.
 func (*RowsCall) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{8}
+	return file_home_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RowsCall) GetAsks() []*RowsAsk {
@@ -675,7 +760,7 @@ type RowsAsk struct {
 
 func (x *RowsAsk) Reset() {
 	*x = RowsAsk{}
-	mi := &file_home_proto_msgTypes[9]
+	mi := &file_home_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +772,7 @@ func (x *RowsAsk) String() string {
 func (*RowsAsk) ProtoMessage() {}
 
 func (x *RowsAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[9]
+	mi := &file_home_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +785,7 @@ func (x *RowsAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsAsk.ProtoReflect.Descriptor instead.
 func (*RowsAsk) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{9}
+	return file_home_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RowsAsk) GetTopic() uint32 {
@@ -756,7 +841,7 @@ type RowsReply struct {
 
 func (x *RowsReply) Reset() {
 	*x = RowsReply{}
-	mi := &file_home_proto_msgTypes[10]
+	mi := &file_home_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +853,7 @@ func (x *RowsReply) String() string {
 func (*RowsReply) ProtoMessage() {}
 
 func (x *RowsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[10]
+	mi := &file_home_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +866,7 @@ func (x *RowsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsReply.ProtoReflect.Descriptor instead.
 func (*RowsReply) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{10}
+	return file_home_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RowsReply) GetAnswers() []*RowsAnswer {
@@ -815,7 +900,7 @@ type RowsAnswer struct {
 
 func (x *RowsAnswer) Reset() {
 	*x = RowsAnswer{}
-	mi := &file_home_proto_msgTypes[11]
+	mi := &file_home_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +912,7 @@ func (x *RowsAnswer) String() string {
 func (*RowsAnswer) ProtoMessage() {}
 
 func (x *RowsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[11]
+	mi := &file_home_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +925,7 @@ func (x *RowsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsAnswer.ProtoReflect.Descriptor instead.
 func (*RowsAnswer) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{11}
+	return file_home_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RowsAnswer) GetBefore() []byte {
@@ -877,7 +962,7 @@ type EventRows struct {
 
 func (x *EventRows) Reset() {
 	*x = EventRows{}
-	mi := &file_home_proto_msgTypes[12]
+	mi := &file_home_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +974,7 @@ func (x *EventRows) String() string {
 func (*EventRows) ProtoMessage() {}
 
 func (x *EventRows) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[12]
+	mi := &file_home_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +987,7 @@ func (x *EventRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventRows.ProtoReflect.Descriptor instead.
 func (*EventRows) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{12}
+	return file_home_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EventRows) GetBundles() []*RowBundle {
@@ -992,7 +1077,7 @@ type RowBundle struct {
 
 func (x *RowBundle) Reset() {
 	*x = RowBundle{}
-	mi := &file_home_proto_msgTypes[13]
+	mi := &file_home_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1089,7 @@ func (x *RowBundle) String() string {
 func (*RowBundle) ProtoMessage() {}
 
 func (x *RowBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[13]
+	mi := &file_home_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1102,7 @@ func (x *RowBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowBundle.ProtoReflect.Descriptor instead.
 func (*RowBundle) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{13}
+	return file_home_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RowBundle) GetStream() uint64 {
@@ -1081,7 +1166,7 @@ var File_home_proto protoreflect.FileDescriptor
 const file_home_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"home.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\"\xca\x01\n" +
+	"home.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\"\xf8\x01\n" +
 	"\bHomeWant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x14\n" +
@@ -1090,15 +1175,22 @@ const file_home_proto_rawDesc = "" +
 	"far_behind\x18\x04 \x03(\rR\tfarBehind\x12%\n" +
 	"\x05debts\x18\b \x01(\v2\x0f.tallylog.DebtsR\x05debts\x12$\n" +
 	"\vcut_percent\x18\x14 \x01(\rH\x00R\n" +
-	"cutPercent\x88\x01\x01B\x0e\n" +
-	"\f_cut_percent\"\xdd\x01\n" +
+	"cutPercent\x88\x01\x01\x12\x18\n" +
+	"\aaddress\x18\x15 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04idle\x18\x16 \x01(\bR\x04idleB\x0e\n" +
+	"\f_cut_percent\"\x87\x02\n" +
 	"\tHomeBlock\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12%\n" +
 	"\x04runs\x18\x02 \x03(\v2\x11.tallylog.HomeRunR\x04runs\x12'\n" +
 	"\x04rows\x18\x03 \x01(\v2\x13.tallylog.EventRowsR\x04rows\x12\x1c\n" +
 	"\telsewhere\x18\x04 \x03(\x04R\telsewhere\x12.\n" +
 	"\bgathered\x18\x05 \x01(\v2\x12.tallylog.LaneListR\bgathered\x12\x16\n" +
-	"\x06height\x18\x06 \x01(\x04R\x06height\" \n" +
+	"\x06height\x18\x06 \x01(\x04R\x06height\x12(\n" +
+	"\x05moves\x18\x15 \x03(\v2\x12.tallylog.HomeMoveR\x05moves\"P\n" +
+	"\bHomeMove\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04must\x18\x03 \x01(\bR\x04must\" \n" +
 	"\bLaneList\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\x04R\x05lanes\"\x90\x01\n" +
 	"\aHomeRun\x12\x14\n" +
@@ -1189,47 +1281,49 @@ func file_home_proto_rawDescGZIP() []byte {
 	return file_home_proto_rawDescData
 }
 
-var file_home_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_home_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_home_proto_goTypes = []any{
 	(*HomeWant)(nil),      // 0: tallylog.HomeWant
 	(*HomeBlock)(nil),     // 1: tallylog.HomeBlock
-	(*LaneList)(nil),      // 2: tallylog.LaneList
-	(*HomeRun)(nil),       // 3: tallylog.HomeRun
-	(*HomeChanges)(nil),   // 4: tallylog.HomeChanges
-	(*TopicChanges)(nil),  // 5: tallylog.TopicChanges
-	(*WorkerChanges)(nil), // 6: tallylog.WorkerChanges
-	(*LiveWorker)(nil),    // 7: tallylog.LiveWorker
-	(*RowsCall)(nil),      // 8: tallylog.RowsCall
-	(*RowsAsk)(nil),       // 9: tallylog.RowsAsk
-	(*RowsReply)(nil),     // 10: tallylog.RowsReply
-	(*RowsAnswer)(nil),    // 11: tallylog.RowsAnswer
-	(*EventRows)(nil),     // 12: tallylog.EventRows
-	(*RowBundle)(nil),     // 13: tallylog.RowBundle
-	(*Debts)(nil),         // 14: tallylog.Debts
-	(*Recovery)(nil),      // 15: tallylog.Recovery
-	(*Assignment)(nil),    // 16: tallylog.Assignment
-	(Copies)(0),           // 17: tallylog.Copies
+	(*HomeMove)(nil),      // 2: tallylog.HomeMove
+	(*LaneList)(nil),      // 3: tallylog.LaneList
+	(*HomeRun)(nil),       // 4: tallylog.HomeRun
+	(*HomeChanges)(nil),   // 5: tallylog.HomeChanges
+	(*TopicChanges)(nil),  // 6: tallylog.TopicChanges
+	(*WorkerChanges)(nil), // 7: tallylog.WorkerChanges
+	(*LiveWorker)(nil),    // 8: tallylog.LiveWorker
+	(*RowsCall)(nil),      // 9: tallylog.RowsCall
+	(*RowsAsk)(nil),       // 10: tallylog.RowsAsk
+	(*RowsReply)(nil),     // 11: tallylog.RowsReply
+	(*RowsAnswer)(nil),    // 12: tallylog.RowsAnswer
+	(*EventRows)(nil),     // 13: tallylog.EventRows
+	(*RowBundle)(nil),     // 14: tallylog.RowBundle
+	(*Debts)(nil),         // 15: tallylog.Debts
+	(*Recovery)(nil),      // 16: tallylog.Recovery
+	(*Assignment)(nil),    // 17: tallylog.Assignment
+	(Copies)(0),           // 18: tallylog.Copies
 }
 var file_home_proto_depIdxs = []int32{
-	14, // 0: tallylog.HomeWant.debts:type_name -> tallylog.Debts
-	3,  // 1: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
-	12, // 2: tallylog.HomeBlock.rows:type_name -> tallylog.EventRows
-	2,  // 3: tallylog.HomeBlock.gathered:type_name -> tallylog.LaneList
-	5,  // 4: tallylog.HomeChanges.topics:type_name -> tallylog.TopicChanges
-	6,  // 5: tallylog.HomeChanges.workers:type_name -> tallylog.WorkerChanges
-	15, // 6: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
-	7,  // 7: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
-	16, // 8: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
-	17, // 9: tallylog.LiveWorker.copies:type_name -> tallylog.Copies
-	9,  // 10: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
-	11, // 11: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
-	12, // 12: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
-	13, // 13: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 0: tallylog.HomeWant.debts:type_name -> tallylog.Debts
+	4,  // 1: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
+	13, // 2: tallylog.HomeBlock.rows:type_name -> tallylog.EventRows
+	3,  // 3: tallylog.HomeBlock.gathered:type_name -> tallylog.LaneList
+	2,  // 4: tallylog.HomeBlock.moves:type_name -> tallylog.HomeMove
+	6,  // 5: tallylog.HomeChanges.topics:type_name -> tallylog.TopicChanges
+	7,  // 6: tallylog.HomeChanges.workers:type_name -> tallylog.WorkerChanges
+	16, // 7: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
+	8,  // 8: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
+	17, // 9: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
+	18, // 10: tallylog.LiveWorker.copies:type_name -> tallylog.Copies
+	10, // 11: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
+	12, // 12: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
+	13, // 13: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
+	14, // 14: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_home_proto_init() }
@@ -1246,7 +1340,7 @@ func file_home_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_proto_rawDesc), len(file_home_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,7 @@ const (
 	DroppedSource Action = "the consumer dropped a source"
 	Rejoined      Action = "the worker is joining its group again"
 	Stalled       Action = "a lane of the worker has stalled"
+	MovedWorker   Action = "the voter is moving a worker to another store"
 	MovedStream   Action = "the voter is moving a stream to another store"
 )
 

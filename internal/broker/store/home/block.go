@@ -63,7 +63,7 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 		return nil, err
 	}
 	b := &block{gathered: m.Gathered, Block: feed.Block{
-		Height: changes.Height, Time: changes.Time, Era: d.cluster.Era(), Recoveries: changes.Recoveries, Lanes: d.lanes, Workers: d.workers,
+		Height: changes.Height, Time: changes.Time, Era: d.cluster.Era(), Recoveries: changes.Recoveries, Lanes: d.lanes, Workers: d.workers, Moves: m.Moves,
 	}}
 	for _, id := range m.Elsewhere {
 		b.Elsewhere = append(b.Elsewhere, wire.WorkerID(id))

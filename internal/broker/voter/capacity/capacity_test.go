@@ -126,3 +126,54 @@ func TestAStrainJustOverItsLimitCostsLittleOfAShare(t *testing.T) {
 		t.Errorf("it is left with a share of %.2f", share)
 	}
 }
+
+// runLinks offers a member so many bytes a second. A link's queue grows for as long as it has too much, and holds up
+// the rest. It returns the least share of the later steps, and the part of the offer that they carried.
+func runLinks(seed uint64, offered float64, links ...float64) (leastShare, carried float64) {
+	const steps, skipped = 600, 100
+	m, queues := newMember(seed, links...), make([]float64, len(links))
+	leastShare = 1
+	for step := range steps {
+		shares, total := m.shares()
+		demands, passed := make([]float64, len(links)), 1.0
+		for i := range links {
+			demands[i] = offered * shares[i] / total * (0.95 + m.rand.Float64()/10)
+			passed = min(passed, links[i]/demands[i])
+		}
+		for i, s := range m.stores {
+			queues[i] = min(max(queues[i]+(demands[i]/links[i]-1)*float64(capacity.Step/(20*time.Millisecond)), 0), 20)
+			s.Wait += (capacity.Strain(queues[i]) - s.Wait) / 3
+			s.Carried += (min(demands[i], links[i])*1e6 - s.Carried) / 3
+		}
+		if capacity.Judge(m.stores); step >= skipped {
+			leastShare, carried = min(leastShare, slices.Min(shares)), carried+passed/(steps-skipped)
+		}
+	}
+	return leastShare, carried
+}
+
+func TestAStoreWithANarrowLinkGetsWhatThatCarries(t *testing.T) {
+	for seed := range uint64(20) {
+		if share, carried := runLinks(seed, 1300, 150, 280, 280, 280, 280, 280); share < 0.4 || carried < 0.95 {
+			t.Errorf("seed %d: its share fell to %.2f, and the member carried %.2f of its load", seed, share, carried)
+		}
+	}
+}
+
+func TestAQueueIsNotPassedRoundEqualLinks(t *testing.T) {
+	for seed := range uint64(20) {
+		if share, carried := runLinks(seed, 1660, 280, 280, 280, 280, 280, 280); share < 0.75 || carried < 0.9 {
+			t.Errorf("seed %d: a share fell to %.2f, and the member carried %.2f of its load", seed, share, carried)
+		}
+	}
+}
+
+func TestLateTimersCostLittleOfAShareWhileSiblingsHaveQueuesToo(t *testing.T) {
+	stores := []*capacity.Store{{Strain: 9, Wait: 2, Carried: 500}, {Wait: 2, Carried: 500}, {Wait: 2, Carried: 500}, {Carried: 400}}
+	for range 20 {
+		capacity.Judge(stores)
+	}
+	if s := stores[0]; s.Share() < 0.85 || s.Strained() {
+		t.Errorf("it has a share of %.2f, and is strained: %v", s.Share(), s.Strained())
+	}
+}

@@ -164,14 +164,14 @@ func (rs *relays) tendPlaces() {
 func (rs *relays) fleeSlowLink(r *relayConn, s *stream) {
 	p, now := &s.placed, rs.cfg.Loop.Now()
 	behind := r.trail.behind(now)
-	if behind < max(lateBy, rs.cfg.LeastDelay()) || now.Sub(r.heard) >= credit.Silence || r.held() {
+	if behind < max(lateBy, rs.cfg.LeastDelay()) || now.Sub(r.heard) >= credit.Silence || r.held() || r.store.crowded {
 		p.late = max(p.late-1, 0)
 		return
 	}
 	if p.late = min(p.late+1, lateTicks); p.late < lateTicks || r.store.id != p.at || now.Before(p.fled.until) || 2*rs.lag() >= behind {
 		return
 	}
-	others := slices.DeleteFunc(rs.stores.in(wire.StoreCondition_SERVING), func(st *store) bool { return st == r.store || st.cut > r.store.cut })
+	others := slices.DeleteFunc(rs.stores.in(wire.StoreCondition_SERVING), func(st *store) bool { return st == r.store || st.crowded || st.cut > r.store.cut })
 	if len(others) == 0 {
 		return
 	}

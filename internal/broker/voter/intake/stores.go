@@ -27,6 +27,7 @@ type store struct {
 	state     wire.StoreCondition_State
 	silent    bool                // as its condition says
 	stalled   bool                // likewise
+	crowded   bool                // likewise
 	cut       uint32              // likewise, in percent
 	refused   bool                // a bundle since it began to rest, and has kept none since
 	unlisted  time.Time           // since when; zero while it is listed
@@ -86,7 +87,7 @@ func (st *stores) refresh() {
 	}
 	for _, c := range st.cfg.Stores.Conditions() {
 		if s := st.get(payloads.ID(c.Id)); s != nil && s.id != payloads.Own {
-			s.address, s.state, s.silent, s.stalled, s.cut = c.Address, c.State, c.Silent, c.Stalled, c.CutPercent
+			s.address, s.state, s.silent, s.stalled, s.crowded, s.cut = c.Address, c.State, c.Silent, c.Stalled, c.Crowded, c.CutPercent
 			s.refused = s.refused && st.resting(s)
 		}
 	}
