@@ -95,7 +95,8 @@ func Judge(stores []*Store) {
 	lower, upper := middles(stores, (*Store).Lateness)
 	most, crowded := 0.0, Crowded(stores)
 	for _, s := range stores {
-		limit, late := max(1, worse*strain), s.Lateness()
+		limit, late := max(1, worse*lower), s.Lateness()
+		_, crowded, s.Strain = strain, false, late
 		switch s.strained = s.Strain >= limit && !crowded; {
 		case s.strained:
 			spare -= s.shrink(float64(s.Strain/limit), max(spare, 0))
