@@ -6,6 +6,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/voter/order/pace"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/protocol/tempo"
 )
 
 // Fed takes the workers after an executed block, and how many lanes that gave events. Calls must not overlap.
@@ -16,7 +17,7 @@ func (o *Order) Fed(workers group.Workers, lanes int) {
 func (o *Order) conditions() pace.Conditions {
 	d := o.delays()
 	return pace.Conditions{
-		Lateness: o.medianLateness(), Stores: o.state.Cluster().FewestStores(), Fed: o.audience.Size(),
+		Lateness: o.medianLateness(), Stores: o.state.Cluster().FewestStores(), Fed: int(tempo.Fed*float64(o.audience.Size())),
 		Lead: d.Lead(), Distance: d.Distance(), Explained: d.Granted(), Beat: o.rhythm.beating(o.cfg.Loop.Now()),
 	}
 }

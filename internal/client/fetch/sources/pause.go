@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
+	"github.com/tallyway/tallylog/internal/protocol/tempo"
 )
 
 // Credit bounds bytes, but a consumer's work goes by frames. One that is short of processors would
@@ -25,6 +26,9 @@ func shortage(lateness time.Duration) time.Duration {
 // pauseFor is the time to ask for between frames, when timers run so late on average.
 // It goes by powers of two, so that the sources seldom need to be told.
 func pauseFor(lateness time.Duration) time.Duration {
+	if tempo.Trying("nopause") {
+		return 0
+	}
 	pause := shortage(lateness) / time.Millisecond
 	return min(time.Duration(1<<bits.Len64(uint64(pause))/2)*time.Millisecond, delivery.MaxTick)
 }
