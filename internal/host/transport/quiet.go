@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strconv"
 	"sync"
 	"syscall"
 )
@@ -32,6 +33,8 @@ type transfer struct {
 	moved int
 	err   error
 	hasty bool
+	peeks bool
+	left, reads int
 }
 
 // Quiet wraps an open connection.
@@ -39,7 +42,28 @@ func Quiet(tcp *net.TCPConn) *QuietConn {
 	c := &QuietConn{TCPConn: tcp}
 	c.raw, _ = tcp.SyscallConn() // fails only for one that was never opened
 	c.in.try, c.out.try = c.in.read, c.out.write
+	if most > 0 {
+	c.raw.Control(func(fd uintptr) { c.in.peeks = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, 42, 0) == nil })
+	}
 	return c
+}
+var most, _ = strconv.Atoi(os.Getenv("MOST"))
+var mostB, _ = strconv.Atoi(os.Getenv("MOSTB"))
+
+func (t *transfer) get(fd uintptr) (int, syscall.Errno) {
+	if !t.peeks {
+		return quietRead(fd, t.bytes)
+	}
+	n, errno := quietCall(syscall.SYS_RECVFROM, fd, t.bytes, syscall.MSG_PEEK)
+	if errno == 0 && n > 0 {
+		t.left += n
+		if n < len(t.bytes) { t.reads++ }
+		if t.left >= mostB<<10 || t.reads >= most {
+			syscall.RawSyscall6(syscall.SYS_RECVFROM, fd, 0, uintptr(t.left), syscall.MSG_TRUNC|syscall.MSG_DONTWAIT, 0, 0)
+			t.left, t.reads = 0, 0
+		}
+	}
+	return n, errno
 }
 
 // SetHasty implements Hasty.
@@ -81,7 +105,7 @@ func (c *QuietConn) move(op string, t *transfer, poll func(syscall.RawConn, func
 
 func (t *transfer) read(fd uintptr) bool {
 	for {
-		switch n, errno := quietRead(fd, t.bytes); errno {
+		switch n, errno := t.get(fd); errno {
 		case syscall.EINTR:
 		case syscall.EAGAIN:
 			return false
