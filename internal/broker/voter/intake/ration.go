@@ -27,6 +27,7 @@ type rationer struct {
 	events, bytes int                 // appended so far
 	committedAt   map[groupLane]int64 // of the lanes that lately were
 	marks         []progress          // at the latest figures, oldest first
+	trailedAt     int64               // when this broker last did
 	lacked        int                 // reviews in a row
 	eventBytes    float64             // on average
 }
@@ -53,7 +54,9 @@ func (r *rationer) executed(ex *state.Executed, trailing bool) {
 	if ex.Height != r.height+1 || r.committedAt == nil { // what a jump passed over was not counted
 		r.marks, r.committedAt = nil, map[groupLane]int64{}
 	}
-	r.height = ex.Height
+	if r.height = ex.Height; trailing {
+		r.trailedAt = ex.Steady
+	}
 	r.events += batch.EventCount(ex.Bundles)
 	for _, b := range ex.Bundles {
 		r.bytes += b.Size()
@@ -103,7 +106,7 @@ func (r *rationer) review(ex *state.Executed, trailing bool) {
 	supplies := now.supplies(then, span, func(name string) bool {
 		short := shortOf(name, r.marks[len(r.marks)-1-span:])
 		// Brokers that are short are late with this too, so the others speak for over f of them.
-		return seated && r.lacked < lostAfter && (len(short) > ex.Cluster.Faulty() || trailing && len(short) > 0 || short[seat])
+		return seated && r.lacked < lostAfter && (len(short) > ex.Cluster.Faulty() || r.trailedAt > then.time || short[seat])
 	})
 	r.Review(events/secondsBetween(then.time, now.time), supplies, ex.Cluster.Faulty())
 }
