@@ -24,8 +24,9 @@ const (
 	// However deep a backlog is, lanes that are on time may grow by headroom, so late ones count once they have a ninth
 	// of the load. Those keep one part in mostGain of what is handled of them.
 	headroom, mostGain = 1.125, 8
-	// A ration ends after so many reviews at which no group was kept waiting for half the target.
-	endsAfter = 4
+	// A ration ends after so many reviews at which no group was kept waiting for half the target. Appends have then
+	// nearly trebled, if they can. Any sooner, and producers' own backlog would bring the shortage back.
+	endsAfter = 8
 	// MinRation is what a relay may always send in a second.
 	MinRation = 32 << 10
 	// Trails is stated by a trailing broker that has no ration. It cannot tell how groups fare, and is no source for them.
@@ -87,7 +88,11 @@ func (r *Ration) Review(appended float64, groups []*Supply, faulty int) {
 	r.left, r.carried = max(r.left-1, 0), map[string]float64{}
 	for _, s := range groups {
 		carried := appended - trustedSum(s.all, faulty, func(f Flow) float64 { return f.Appended - f.Handled })
-		carried += (1 - fading) * max(before[s.Group]-carried, 0)
+		was, known := before[s.Group]
+		if !known { // as after a restart, when delivery begins later than appends
+			was = appended
+		}
+		carried += (1 - fading) * max(was-carried, 0)
 		backlog := trustedSum(s.all, faulty, func(f Flow) float64 { return max(f.Backlog, 0) })
 		due := max(
 			carried+(target*carried-backlog)/clearIn,

@@ -97,7 +97,7 @@ func TestARationKeepsDeliveryNearItsCapacityAndEndsWithTheShortage(t *testing.T)
 		}
 	}
 	s.capacity *= 10
-	for range 5 {
+	for range 9 {
 		s.second(offered)
 	}
 	if s.Events() != 0 {
@@ -124,7 +124,7 @@ func TestAGroupThatIsSlowByItselfNeitherDeepensNorProlongsARation(t *testing.T) 
 	if beside.Review(1000, []*Supply{slow, short}, 2); beside.Events() != alone.Events() || alone.Events() == 0 {
 		t.Errorf("the ration is %.0f, and %.0f without it", beside.Events(), alone.Events())
 	}
-	for range 5 {
+	for range 9 {
 		beside.Review(1000, []*Supply{slow}, 2)
 	}
 	if beside.Events() != 0 {
@@ -144,7 +144,7 @@ func TestABurstOfAppendsRaisesNoRationDuringAShortage(t *testing.T) {
 func TestABrokerThatAlwaysOwesEndsItsRationOnceGroupsAreLevel(t *testing.T) {
 	var r Ration
 	r.Review(1000, evenlyLate(5, 200, 100, 400), 2)
-	for second := 0; second < 5 && r.Events() > 0; second++ {
+	for second := 0; second < 9 && r.Events() > 0; second++ {
 		appended := min(r.Events(), 1000)
 		r.Review(appended, []*Supply{alike("", true, Flow{appended, appended * (0.95 + 0.1*float64(second%2)), 10})}, 2)
 	}

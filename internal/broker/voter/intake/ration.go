@@ -100,11 +100,27 @@ func (r *rationer) review(ex *state.Executed, trailing bool) {
 		r.lacked = 0
 	}
 	seat, seated := ex.Cluster.SeatOf(r.cfg.Self)
-	supplies := now.supplies(then, func(short []wire.Seat) bool {
+	supplies := now.supplies(then, span, func(name string) bool {
+		short := shortOf(name, r.marks[len(r.marks)-1-span:])
 		// Brokers that are short are late with this too, so the others speak for over f of them.
-		return seated && r.lacked < lostAfter && (len(short) > ex.Cluster.Faulty() || trailing && len(short) > 0 || slices.Contains(short, seat))
+		return seated && r.lacked < lostAfter && (len(short) > ex.Cluster.Faulty() || trailing && len(short) > 0 || short[seat])
 	})
 	r.Review(events/secondsBetween(then.time, now.time), supplies, ex.Cluster.Faulty())
+}
+
+// shortOf returns the brokers that kept a group waiting at any of some marks. Debts begin anew whenever workers change sources.
+func shortOf(name string, marks []progress) map[wire.Seat]bool {
+	short := map[wire.Seat]bool{}
+	for _, mark := range marks {
+		for _, c := range mark.commits {
+			if c.Group == name {
+				for _, seat := range c.Short {
+					short[seat] = true
+				}
+			}
+		}
+	}
+	return short
 }
 
 func secondsBetween(from, to int64) float64 {
@@ -112,7 +128,7 @@ func secondsBetween(from, to int64) float64 {
 }
 
 // supplies sums up each group that had workers throughout.
-func (p *progress) supplies(then *progress, keptWaiting func(short []wire.Seat) bool) (supplies []*credit.Supply) {
+func (p *progress) supplies(then *progress, span int, keptWaiting func(name string) bool) (supplies []*credit.Supply) {
 	seconds := secondsBetween(then.time, p.time)
 	for i, c := range p.commits {
 		j := slices.IndexFunc(then.commits, func(was group.Commits) bool { return was.Group == c.Group && was.Topic == c.Topic })
@@ -120,7 +136,7 @@ func (p *progress) supplies(then *progress, keptWaiting func(short []wire.Seat) 
 			continue
 		}
 		if len(supplies) == 0 || supplies[len(supplies)-1].Group != c.Group { // its topics come together
-			supplies = append(supplies, &credit.Supply{Group: c.Group, KeptWaiting: keptWaiting(c.Short)})
+			supplies = append(supplies, &credit.Supply{Group: c.Group, KeptWaiting: keptWaiting(c.Group)})
 		}
 		for _, served := range c.Served {
 			number, before := served.Number, then.commits[j].From
@@ -133,7 +149,7 @@ func (p *progress) supplies(then *progress, keptWaiting func(short []wire.Seat) 
 			handled := float64(from-min(before[number], from)) / secondsBetween(then.knownAt[j][number], at)
 			backlog := float64(end-min(from, end)) - handled*time.Duration(p.time-at).Seconds()
 			supplies[len(supplies)-1].Add(served.Member, credit.Flow{
-				Appended: float64(end-min(then.lanes.End(id), end)) / seconds, Handled: handled, Backlog: backlog / seconds,
+				Appended: float64(end-min(then.lanes.End(id), end)) / seconds, Handled: handled, Backlog: backlog / float64(span),
 			})
 		}
 	}
