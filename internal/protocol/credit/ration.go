@@ -17,7 +17,7 @@ import (
 const (
 	// A backlog settles at so many spans of delivery, which keeps sources busy, and nears that over clearIn spans.
 	// With none, appends grow by the ratio of the two.
-	target, clearIn = 0.4, 2
+	target, clearIn = 0.75, 3
 	// A group is believed at once when it handles more, and by this part at each review when it handles less.
 	// The backlog answers for a dip, and would have run out by the time that a lower rate had been cut for it too.
 	fading = 0.4
