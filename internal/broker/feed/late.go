@@ -125,7 +125,7 @@ func (s *subscription) awaitsOld() bool {
 // An owner that is near its lane's end does not begin to wait, since one read of its own is sooner done.
 func (s *subscription) readsAlone() bool {
 	f := s.consumer.feed
-	return s.hole.lone || float64(f.cfg.Spool.Memory) < f.pace.appended.rate.Mean*sweepRound.Seconds() ||
+	return s.behind() || float64(f.cfg.Spool.Memory) < f.pace.appended.rate.Mean*sweepRound.Seconds() ||
 		!s.hole.awaited && !s.hole.surveyed && s.next+farEvents >= f.block.Lanes.End(s.lane)
 }
 
