@@ -72,6 +72,8 @@ func (c *cursor) noteBacklog(cost uint64, sentLive bool, now time.Time) {
 func (c *cursor) patience(now time.Time) time.Duration {
 	f := c.fetcher
 	switch {
+	case try("long") && f.frugal(now):
+		return flowingPatience
 	case c.live() && !c.behind(now):
 		return f.patience()
 	case c.behind(now) || now.Sub(f.choice.backlogAt) < flowingPatience:

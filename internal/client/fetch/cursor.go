@@ -70,6 +70,9 @@ func (c *cursor) addTrack(s *source) {
 	if now := f.loop.Now(); c.vouching > 0 && (f.conditions.Narrow(now) || now.Before(f.choice.catchingUpUntil)) {
 		from = c.resumeAt()
 	}
+	if !try("none") && f.conditions.InAftermath(f.loop.Now()) || try("resume") && f.frugal(f.loop.Now()) {
+		from = c.resumeAt()
+	}
 	c.addTrackFrom(s, from)
 }
 

@@ -30,7 +30,7 @@ type width struct {
 
 func (f *Fetcher) base() uint64 {
 	most := maxBase
-	if f.conditions.Narrow(f.arrived) { // the clock would be read several times for each part
+	if !(try("wide") && f.arrived.Before(f.choice.catchingUpUntil)) && f.conditions.Narrow(f.arrived) { // the clock would be read several times for each part
 		most = narrowBase
 	}
 	lanes := max(len(f.cursors), 1)
@@ -67,6 +67,9 @@ func (c *cursor) noteTaken(cost uint64) {
 	f := c.fetcher
 	base := f.base()
 	if c.inHand, c.taken = cost, c.taken+cost; c.taken < 2*(base+c.extra) {
+		return
+	}
+	if try("noextra") && f.conditions.Narrow(f.arrived) {
 		return
 	}
 	wanted := min(2*c.taken-base, f.fairExtra())
