@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
@@ -57,6 +58,7 @@ type backlog struct {
 	queue    []*want     // not yet started, oldest first
 	handed   []time.Time // when each block was decided that execution has yet to give back
 	late     *lateness
+	bringing func(batch.Ref) *relayConn
 	ready    uint64 // the height of the last block handed on
 	limit    uint64 // no later one may be
 	fetching int
@@ -76,6 +78,7 @@ func newBacklog(cfg *Config, p *puller, w *writer) *backlog {
 // add queues a block. have holds what the broker has of its bundles, and bringing
 // returns the relay, if any, that may still bring one.
 func (bl *backlog) add(d *control.Decided, have []*held, bringing func(batch.Ref) *relayConn) {
+	bl.bringing = bringing
 	wb := &waitingBlock{block: d.Block, bundles: make([]*batch.Bundle, len(have)), decided: bl.cfg.Loop.Now()}
 	for i, h := range have {
 		if h != nil && h.bundle != nil && (bl.ahead < maxKept || !h.synced && bl.writer.pending(h.ref) == nil) {
@@ -83,7 +86,7 @@ func (bl *backlog) add(d *control.Decided, have []*held, bringing func(batch.Ref
 			bl.ahead += h.bundle.Memory()
 			continue
 		}
-		w := &want{ref: d.Bundles[i], block: wb, index: i}
+		w := &want{ref: d.Bundles[i], block: wb, index: i, since: wb.decided}
 		if h != nil {
 			w.onDisk, w.at = true, h.at
 		} else if relay := bringing(w.ref); relay != nil {
@@ -221,10 +224,24 @@ func (bl *backlog) fetch() {
 
 // grace returns how much longer to wait for a relay to bring a bundle.
 func (bl *backlog) grace(w *want) time.Duration {
-	if w.relay == nil || !w.relay.mayBring(w.ref) {
-		return 0
+	if w.relay == nil || !w.relay.mayBring(w.ref) { // the stream may have moved
+		relay := bl.bringing(w.ref)
+		if bl.late.stopExpecting(w); relay == nil || w.onDisk {
+			return 0
+		}
+		bl.late.expect(w, relay)
 	}
 	return bl.late.wait(w.relay, w.since, bl.cfg.graces().ordered)
+}
+
+// firstUnsought returns the least number below a limit of a stream's bundles that are wanted and not yet being pulled, or else the limit.
+func (bl *backlog) firstUnsought(id wire.StreamID, limit uint64) uint64 {
+	for _, w := range bl.queue {
+		if w.ref.Stream == id && !w.onDisk && bl.wanted[w.ref] == w {
+			return min(w.ref.Number, limit)
+		}
+	}
+	return limit
 }
 
 func (bl *backlog) read(w *want) {

@@ -45,7 +45,7 @@ func newLateness(cfg *Config) *lateness {
 }
 
 func (l *lateness) expect(w *want, from *relayConn) {
-	w.relay, w.since = from, l.cfg.Loop.Now()
+	w.relay = from
 	from.trail.lacks(w.ref.Number, w.since)
 	l.ordered[from] = append(l.ordered[from], w)
 }

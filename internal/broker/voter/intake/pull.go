@@ -40,17 +40,26 @@ const (
 type holder struct {
 	id    wire.Seat
 	delay measure.Average[time.Duration] // raised by each failure
+	observed time.Time
 	owed  int                            // answers to come
 	owes  map[batch.Ref]int              // the same, by bundle
 }
 
 func (h *holder) cost() time.Duration { return h.delay.Mean * time.Duration(1+h.owed) }
 
-func (h *holder) observe(delay time.Duration) { h.delay.Add(delay, 4) }
+// observe forgets a delay that is out of date.
+func (h *holder) observe(delay time.Duration, now time.Time) {
+	if h.delay.Add(delay, 4); now.Sub(h.observed) > maxGrace && Probe {
+		h.delay.Mean = min(h.delay.Mean, delay)
+	}
+	h.observed = now
+}
 
 // search is the pulling of one bundle.
 type search struct {
 	ref     batch.Ref
+	why string //DEBUG
+	won bool //DEBUG
 	needed  bool          // ordered, so the search never ends
 	member  wire.MemberID // of its stream, if it is not
 	untried []*holder
@@ -66,6 +75,9 @@ type puller struct {
 	room     int                 // for pulls of ordered bundles at once
 	queueing time.Duration       // on this member's own links, which any answer must wait for
 	narrow   trail               // how long f+1 peers have lately been bringing one bundle
+	probed time.Time
+	why func(batch.Ref) string //DEBUG
+	review func()
 	answered time.Time           // when a pull last brought a bundle
 	gaps     wire.PerMember[int] // pulls of unordered bundles, by member
 	store    func() *store       // for the next pull, or nil if there is none to keep what it would bring
@@ -75,6 +87,7 @@ type puller struct {
 
 func newPuller(cfg *Config, store func() *store, arrived func(payloads.ID, *batch.Bundle)) *puller {
 	p := &puller{cfg: cfg, room: maxPulls, pulls: map[batch.Ref]*search{}, store: store, arrived: arrived}
+	p.review = func() {}
 	p.promised = func(batch.Ref) *promise { return nil }
 	transport.FollowSeats(cfg.Loop, cfg.Trust, func(id wire.Seat, changed bool) {
 		if !changed {
@@ -108,10 +121,23 @@ func (p *puller) lag() time.Duration {
 // reluctance returns how long to wait for a relay while pulls meet even a short queue. The backlog of
 // only f members can fill the links, and pulling its bundles too would take all the room that is spare.
 func (p *puller) reluctance() time.Duration {
-	if least := p.quickest(); least > p.cfg.LeastDelay()/4+queuedPull && p.cfg.Loop.Now().Sub(p.answered) < maxGrace {
-		return min(4*least, slowPull)
+	if now := p.cfg.Loop.Now(); p.queued() && min(now.Sub(p.answered), now.Sub(p.probed)) < maxGrace {
+		return min(4*p.quickest(), slowPull)
 	}
 	return 0
+}
+
+func (p *puller) queued() bool { return p.quickest() > p.cfg.LeastDelay()/4+queuedPull }
+
+// firstAsked returns how many peers a new pull goes to. Once the news of a queue is old, one pull finds out whether it is still there,
+// from enough peers to have an honest one. All the late bundles at once would bring it back.
+func (p *puller) firstAsked() int {
+	if !Probe || !p.queued() || p.reluctance() > 0 || p.lag() > 0 {
+		return 1
+	}
+	p.probed = p.cfg.Loop.Now()
+	p.review()
+	return p.cfg.Trust.Cluster().Witnesses()
 }
 
 // fitRoom takes the time of a pull that brought its bundle.
@@ -154,6 +180,7 @@ func (p *puller) mayOffer(member wire.MemberID, ref batch.Ref) bool {
 // start first gives a standing order as long as a pull would take.
 func (p *puller) start(s *search) {
 	p.pulls[s.ref] = s
+	if p.why != nil { s.why = p.why(s.ref) } //DEBUG
 	if p.promised(s.ref) != nil {
 		s.timer = p.cfg.Loop.After(max(p.cfg.graces().ordered, p.quickest(), p.queueing), func() {
 			if promise := p.promised(s.ref); promise != nil {
@@ -163,7 +190,7 @@ func (p *puller) start(s *search) {
 		})
 		return
 	}
-	p.outwait(s, time.Time{}, func() { p.ask(s, 1) })
+	p.outwait(s, time.Time{}, func() { p.ask(s, p.firstAsked()) })
 }
 
 func (p *puller) cancel(ref batch.Ref) {
@@ -198,7 +225,7 @@ func (p *puller) ask(s *search, peers int) {
 	since := p.cfg.Loop.Now()
 	passOver := func() {
 		for _, h := range s.asked {
-			h.observe(p.cfg.Loop.Now().Sub(since))
+			h.observe(p.cfg.Loop.Now().Sub(since), p.cfg.Loop.Now())
 		}
 		// Where pulls are quick there is room for more, so f silent peers cost one wait between them.
 		if p.cfg.split() && hedge <= 2*least && peers == 1 && p.owing(s.ref) <= 1 {
@@ -254,8 +281,9 @@ func (p *puller) askOf(h *holder, s *search) bool {
 			p.fitRoom(delay)
 		}
 		if i >= 0 || b != nil && delay > slowPull {
-			h.observe(min(delay, maxPatience))
+			h.observe(min(delay, maxPatience), p.cfg.Loop.Now())
 		}
+		if b != nil { k := "won"; if p.pulls[s.ref] == nil { k = "lost-relay"; if s.won { k = "lost-pull" } } else { s.won = true }; if !s.needed { k += "/gap" }; Why[s.why+">"+k] += b.Size()>>12; Why["ms"] += int(delay.Milliseconds()); Why["n"]++ } //DEBUG
 		switch {
 		case b != nil && p.pulls[s.ref] != nil && at.takes():
 			p.arrived(at.id, b)
@@ -340,5 +368,14 @@ func (rs *relays) lag() time.Duration {
 // reviewPatience takes the time of a pull for a sign too, which serves while few members send.
 func (in *Intake) reviewPatience() {
 	in.puller.queueing = in.relays.lag()
-	in.backlog.late.patience = min(max(2*in.puller.queueing, 2*in.puller.lag(), in.puller.reluctance()), maxPatience)
+	in.puller.why = func(ref batch.Ref) string { w := in.relays.why(ref); if x := in.backlog.wanted[ref]; w == "impatient" { if x != nil && (x.relay == nil || !x.relay.mayBring(ref)) { return "stale-relay" }; if in.backlog.late.patience < 100*time.Millisecond { return "impatient-low" } }; return w } //DEBUG
+	in.relays.unsought = in.backlog.firstUnsought //DEBUG
+	for r, owed := range in.backlog.late.ordered {
+		if s := in.relays.stream(r); s != nil && Early && in.cfg.Loop.Now().Sub(owed[0].since) > max(in.backlog.late.patience/2, credit.MaxQueueing) {
+			in.relays.overtake(s, owed[0].ref)
+		}
+	}
+	in.puller.review = in.reviewPatience //DEBUG
+	defer func() { Why["ticks"]++; Why["patience"] += int(in.backlog.late.patience.Milliseconds()); Why["lag"] += int(in.puller.queueing.Milliseconds()) }() //DEBUG
+	in.backlog.late.patience = min(max(K*in.puller.queueing, 2*in.puller.lag(), in.puller.reluctance()), maxPatience)
 }
