@@ -81,7 +81,10 @@ func (r *Relay) tellToWait(p *producerConn, wait time.Duration) {
 		m.Slowness = min(m.Slowness, uint32(stall.Slow-1))
 	}
 	m.Beat, m.NextBeat = int64(r.beat.everyFor(&p.step)), int64(r.beat.until(&p.step, r.loop.Now()))
-	if p.member.own {
+	if p.told.IsZero() {
+		m.Invites, m.NoRoom = r.welcome(p.member)
+	}
+	if m.Overflow, p.overflow = p.overflow, false; p.member.own {
 		m.Wait, m.MoveTo, p.moveTo, m.WantsHashes = int64(wait), p.moveTo, nil, !r.wary.Load()
 		stage := r.Client.Trust.Cluster().Stage()
 		m.Era, m.Version, m.Turn = stage.Serial, stage.Version, int64(p.turn)

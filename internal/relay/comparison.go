@@ -17,15 +17,11 @@ const (
 // period is the worst that a relay's producers met in some time.
 type period struct {
 	trip, stall time.Duration
-	behind      time.Duration // for which it had more than it could send
 }
 
 func (p *period) join(q period) {
-	*p = period{max(p.trip, q.trip), max(p.stall, q.stall), p.behind + q.behind}
+	*p = period{max(p.trip, q.trip), max(p.stall, q.stall)}
 }
-
-// backlogged relays give producers away, and take none. A few late bundles are no backlog: on crowded machines every relay has those.
-func (p period) backlogged() bool { return p.behind > reportEvery/2 }
 
 // comparison is how a relay has done beside one sibling, over the same periods.
 type comparison struct {
@@ -50,7 +46,7 @@ func (c *comparison) compare(m *wire.RelayReport, now time.Time) {
 	if c.doubt -= c.doubt / 16; own.trip > 0 {
 		c.doubt = max(c.doubt, min(theirs-mine, 3*margin))
 	}
-	c.better = !m.Behind && own.trip > 0 && (own.backlogged() || mine > theirs+max(margin, c.doubt)+c.distance)
+	c.better = !m.Behind && own.trip > 0 && mine > theirs+max(margin, c.doubt)+c.distance
 	if c.better {
 		c.lead = min(c.lead+1, convincing+1)
 	} else {

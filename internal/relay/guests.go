@@ -34,6 +34,7 @@ type member struct {
 	outstanding    int // bytes in the stream
 	window         int
 	paused         bool
+	invited        int // producers, since the link's last review
 }
 
 func newMember(own bool, batches rate.Limit) *member {

@@ -35,9 +35,8 @@ type siblings struct {
 	listed    time.Time // when the brokers were last asked for them
 	listing   bool
 	listeners []transport.Conn
-	period    period        // since its own last report
-	quickest  time.Duration // trip in that
-	probe     *loop.Alarm   // set while it or a sibling has a load to compare
+	period    period      // since its own last report
+	probe     *loop.Alarm // set while it or a sibling has a load to compare
 	rest      time.Duration
 	restUntil time.Time
 	even      int // its share of their sending producers, or 0
@@ -71,7 +70,6 @@ func (ss *siblings) setProbe() { ss.probe.Within(max(probeEvery, ss.beat.Length,
 
 // noteTrip also does for a probe, so that a busy relay is woken for none.
 func (ss *siblings) noteTrip(trip time.Duration) {
-	ss.quickest = min(cmp.Or(ss.quickest, trip), trip)
 	p := period{trip: trip}
 	if ss.probe != nil && ss.probe.IsSet() {
 		p.stall = ss.loop.Now().Sub(ss.probe.Due())
@@ -107,7 +105,7 @@ func (ss *siblings) review() {
 			Producers: uint32(len(sending)), Resting: now.Before(ss.restUntil),
 		})
 	}
-	ss.period, ss.quickest = period{}, 0
+	ss.period = period{}
 	ss.handOver(sending)
 }
 
@@ -115,7 +113,7 @@ func (ss *siblings) review() {
 // are shared by connection, so its member would lose by using fewer relays. A queue delays even the quickest of them.
 func (ss *siblings) behind() bool {
 	s := ss.stream
-	return s == nil || ss.period.backlogged() || cmp.Or(ss.quickest, s.waited()) > s.lag.least+max(s.lag.least, 2*lagMargin)
+	return s == nil || ss.link.queued > 0 || ss.link.excess > max(s.lag.least, 2*lagMargin)
 }
 
 // learn dials the siblings that it does not hear. One that has stopped has hung up.

@@ -25,7 +25,7 @@ func start(t *testing.T) *brokertest.Cluster {
 // sender is the only producer of one lane, so its nth event must get offset n.
 type sender struct {
 	*producer.Producer
-	t       *testing.T
+	t       testing.TB
 	cluster *brokertest.Cluster
 	core    *client.Client
 	machine *simhost.Machine
@@ -37,6 +37,7 @@ type sender struct {
 	relay   transport.Target // the last of them
 	dialled []string         // all their addresses
 	used    int              // connections that have brought a result
+	served  transport.Target // the last of those
 	// longest is the longest time between two outcomes, and last the time of the latest.
 	longest, last time.Duration
 }
@@ -64,7 +65,7 @@ func (n tappedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Targ
 			h.Receive = transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
 				if m.Result != nil && !used {
 					used = true
-					n.s.used++
+					n.s.used, n.s.served = n.s.used+1, to
 				}
 				for _, edit := range n.edits {
 					edit(m)
@@ -76,7 +77,7 @@ func (n tappedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Targ
 	}, failed)
 }
 
-func open(t *testing.T, c *brokertest.Cluster, member wire.MemberID, name string, edits ...func(*wire.ToProducer)) *sender {
+func open(t testing.TB, c *brokertest.Cluster, member wire.MemberID, name string, edits ...func(*wire.ToProducer)) *sender {
 	t.Helper()
 	s := &sender{t: t, cluster: c, lane: uint32(member)}
 	core, process := c.Client(member, identity.Producer)

@@ -45,6 +45,7 @@ type route struct {
 	attempt  int
 	redial   time.Duration
 	scout    scout
+	overflow overflow
 	slowness stall.Slowness // as the relay last said
 	// slowUntil is how long it stays at a relay that says that it is slow, and zero at any other.
 	slowUntil time.Time
@@ -138,6 +139,7 @@ func (r *route) use(l *line) {
 	r.line, r.current, r.slowness, r.slowUntil = l, l.to, 0, time.Time{}
 	r.sent, r.bytes, r.grant, r.beat, r.hashes = 0, 0, fullBytes, beat{rested: true}, false
 	r.watch.restart()
+	r.overflow.arrive(r.p.loop.Now(), r.guest())
 }
 
 func (r *route) opened() {
@@ -157,7 +159,9 @@ func (r *route) heard(from *line, m *wire.ToProducer, arrived time.Time, results
 		}
 	}
 	if from == r.line { // a result may have ended the session
-		r.goOn(m.MoveTo, sentOn)
+		if r.goOn(m.MoveTo, sentOn); m.Overflow && (r.overflow.atHome > 0 || r.home()) {
+			r.seekRoom()
+		}
 		r.noteSlowness(stall.Slowness(m.Slowness))
 		r.moveIfReady()
 	}
@@ -267,6 +271,7 @@ func (r *route) answered(b *Batch) {
 	if r.redial = 0; r.sent > 0 { // a relay may have the result of a batch that it was not sent
 		r.sent, r.bytes = r.sent-1, r.bytes-len(b.sealed.Bytes)
 	}
+	r.overflow.count(len(b.sealed.Bytes), r.p.loop.Now().Sub(b.added.Since), r.p.loop.Now())
 	r.watch.answered(b)
 	r.beat.answered(len(r.p.inFlight) > 0 || !r.p.buffer.empty())
 }
@@ -308,6 +313,7 @@ const (
 	onlyOneSilent    reason = "the relay was silent while another of its member's answered"
 	slowRelay        reason = "the relay was slow"
 	sentOn           reason = "the relay sent it to a quicker or less busy one"
+	fullRelay        reason = "the relay's link was full, and another had room"
 	betterRelay      reason = "a relay that it prefers is available"
 )
 

@@ -26,7 +26,8 @@ type scout struct {
 	line     *line // nil if there is none
 	why      reason
 	since    time.Time
-	greeting *wire.ToProducer // nil until the relay has said that it is well
+	greeting *wire.ToProducer   // nil until the relay has said that it is well
+	next     []*wire.StreamInfo // to try if this one has no room
 }
 
 // moving reports whether new batches must wait for a move to a better relay.
@@ -57,6 +58,10 @@ func (r *route) reject() {
 }
 
 func (r *route) greeted(m *wire.ToProducer) {
+	if r.lacksRoom(m) {
+		r.tryNext()
+		return
+	}
 	if !r.worthMoving(stall.Slowness(m.Slowness)) {
 		r.reject()
 		r.p.flow()
@@ -73,7 +78,7 @@ func (r *route) worthMoving(slowness stall.Slowness) bool {
 		own := r.relays.rank(r.scout.line.to) <= ownEmbedded
 		return slowness <= max(stall.Well, r.slowness) || own && slowness < stall.Slow
 	}
-	if r.scout.why == sentOn { // its own relay has compared the two, and one that stalls is better than a backlog
+	if r.scout.why == sentOn || r.scout.why == fullRelay { // its own relay has compared the two, and one that stalls is better than a backlog
 		return true
 	}
 	if r.scout.why == onlyOneSilent && r.watch.heard.After(r.scout.since) {
@@ -94,7 +99,9 @@ func (r *route) moveIfReady() {
 	if s.why == sentOn && r.p.loop.Now().Sub(r.moved) < restless || s.why == onlyOneSilent {
 		r.relays.blameSlow(r.current)
 	}
-	r.moved = r.p.loop.Now()
+	if r.moved = r.p.loop.Now(); s.why == fullRelay && r.home() {
+		r.overflow.atHome = r.overflow.rate(r.moved)
+	}
 	r.scout = scout{}
 	r.use(s.line)
 	r.obey(s.greeting, r.p.loop.Now())
@@ -146,7 +153,10 @@ func (r *route) review() {
 		r.reviewed = time.Time{} // what the brokers last said will not explain the next slow spell
 		return
 	}
-	if r.p.loop.Now().Sub(r.reviewed) >= askEvery || r.slowAtHome() {
+	if r.overflow.atHome > 0 {
+		r.seekRoom()
+	}
+	if r.p.loop.Now().Sub(r.reviewed) >= askEvery || r.slowAtHome() || r.overflow.atHome > 0 && r.watch.slow() {
 		r.reviewed = r.p.loop.Now()
 		r.watch.ask()
 	}

@@ -102,7 +102,8 @@ func (w *watch) answered(b *Batch) {
 	// One stall must not make the relay look slow after it.
 	w.typical.Add(min(took, w.heard.Sub(w.came), 2*w.typical.Mean+minPatience), 8)
 	w.worst = max(w.worst-time.Duration(faded*float64(time.Second)), min(w.unexplained(b.sentAt), maxGrace))
-	if w.route.guest() { // or a hostile relay could slow it unseen, by granting little
+	// A hostile relay could slow it unseen, by granting little. But it does not answer for a backlog that it takes faster than the producer's own did.
+	if w.route.guest() && !w.route.overflow.gains(w.heard) {
 		took += b.creditWait(max(w.p.pace, w.route.beat.every))
 	}
 	w.lag.Add(min(took, w.heard.Sub(w.came), 2*w.lag.Mean+minPatience), 8)

@@ -36,11 +36,14 @@ type ToProducer struct {
 	NextBeat    int64  `protobuf:"varint,7,opt,name=next_beat,json=nextBeat,proto3" json:"next_beat,omitempty"`           // how soon one is due, or 0 if that does not matter
 	Slowness    uint32 `protobuf:"varint,8,opt,name=slowness,proto3" json:"slowness,omitempty"`                           // of the relay itself, as a stall.Slowness
 	WantsHashes bool   `protobuf:"varint,13,opt,name=wants_hashes,json=wantsHashes,proto3" json:"wants_hashes,omitempty"` // so that it need not hash the batches itself
+	Invites     bool   `protobuf:"varint,14,opt,name=invites,proto3" json:"invites,omitempty"`                            // in a greeting: its link has room for this producer, should that need it
 	// Only a standalone relay of the producer's own member is believed about the rest.
-	MoveTo        *StreamInfo `protobuf:"bytes,9,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"` // another such relay, which the producer should use
-	Era           uint64      `protobuf:"varint,10,opt,name=era,proto3" json:"era,omitempty"`                   // the serial of the relay's
-	Version       uint64      `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`           // of its configuration. It speaks whenever that changes
-	Turn          int64       `protobuf:"varint,12,opt,name=turn,proto3" json:"turn,omitempty"`                 // how long to wait before asking the brokers for it, so that a crowd asks by degrees
+	NoRoom        bool        `protobuf:"varint,15,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"` // in a greeting: its link is full, or would be with more
+	Overflow      bool        `protobuf:"varint,16,opt,name=overflow,proto3" json:"overflow,omitempty"`           // its link is full, so this producer should look for a relay that invites it
+	MoveTo        *StreamInfo `protobuf:"bytes,9,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`   // another such relay, which the producer should use
+	Era           uint64      `protobuf:"varint,10,opt,name=era,proto3" json:"era,omitempty"`                     // the serial of the relay's
+	Version       uint64      `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`             // of its configuration. It speaks whenever that changes
+	Turn          int64       `protobuf:"varint,12,opt,name=turn,proto3" json:"turn,omitempty"`                   // how long to wait before asking the brokers for it, so that a crowd asks by degrees
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +137,27 @@ func (x *ToProducer) GetSlowness() uint32 {
 func (x *ToProducer) GetWantsHashes() bool {
 	if x != nil {
 		return x.WantsHashes
+	}
+	return false
+}
+
+func (x *ToProducer) GetInvites() bool {
+	if x != nil {
+		return x.Invites
+	}
+	return false
+}
+
+func (x *ToProducer) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
+	}
+	return false
+}
+
+func (x *ToProducer) GetOverflow() bool {
+	if x != nil {
+		return x.Overflow
 	}
 	return false
 }
@@ -809,7 +833,7 @@ var File_append_proto protoreflect.FileDescriptor
 
 const file_append_proto_rawDesc = "" +
 	"\n" +
-	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xed\x02\n" +
+	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xbc\x03\n" +
 	"\n" +
 	"ToProducer\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x12\n" +
@@ -820,7 +844,10 @@ const file_append_proto_rawDesc = "" +
 	"\x04beat\x18\x06 \x01(\x03R\x04beat\x12\x1b\n" +
 	"\tnext_beat\x18\a \x01(\x03R\bnextBeat\x12\x1a\n" +
 	"\bslowness\x18\b \x01(\rR\bslowness\x12!\n" +
-	"\fwants_hashes\x18\r \x01(\bR\vwantsHashes\x12-\n" +
+	"\fwants_hashes\x18\r \x01(\bR\vwantsHashes\x12\x18\n" +
+	"\ainvites\x18\x0e \x01(\bR\ainvites\x12\x17\n" +
+	"\ano_room\x18\x0f \x01(\bR\x06noRoom\x12\x1a\n" +
+	"\boverflow\x18\x10 \x01(\bR\boverflow\x12-\n" +
 	"\amove_to\x18\t \x01(\v2\x14.tallylog.StreamInfoR\x06moveTo\x12\x10\n" +
 	"\x03era\x18\n" +
 	" \x01(\x04R\x03era\x12\x18\n" +
