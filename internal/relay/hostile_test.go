@@ -160,3 +160,22 @@ func TestAnIdleRelayOutlivesAFailureToSign(t *testing.T) {
 	c.Await("it fails to sign an empty bundle", control.StreamIdle, func() bool { return !r.Ready() })
 	c.Await("it has a new stream", time.Second, r.Ready)
 }
+
+// They say that they have executed nothing, so the relay keeps all that it may.
+func TestTwoBrokersCannotHaveExecutedBundlesSentAgainAndAgain(t *testing.T) {
+	c := brokertest.Start(t, identitytest.New(7, 1).Cheap(), 1)
+	r := host(c, func(core *client.Client) {
+		core.Network = lyingNetwork{core.Network, func(_ wire.MemberID, m *wire.ToRelay) {
+			if m.Status != nil {
+				m.Status.Executed, m.Status.Resend = 0, new(uint64)
+			}
+		}}
+	})
+	core, _ := c.Client(0, identity.Producer)
+	flood(core, r.Advertise, 5*time.Millisecond, batchOf(core, 32<<10))
+	c.RunFor(3 * time.Second)
+	read := c.Nodes[6].Usage.With(simhost.Party{Channel: channel.Stream.Name, Member: 0, Calls: true}).Read
+	if sent := int(r.Figures().Bytes); sent < 10<<20 || read > 2*sent {
+		t.Errorf("a liar was sent %d KiB of a stream of %d", read>>10, sent>>10)
+	}
+}

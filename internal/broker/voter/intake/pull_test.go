@@ -78,12 +78,48 @@ func TestTwoPeersWhoseBytesNeverStopArrivingHoldUpNoPull(t *testing.T) {
 	trust := identity.NewTrust(keys.Cluster)
 	process := world.Machine("broker:7400").Start(trust, keys.Credential(0, identity.Broker))
 	cfg := &Config{Loop: process.Loop, Trust: trust, Stores: stores, Arriving: func(from wire.Seat) bool { return slices.Contains(stores.liars, from) }}
+	cfg.LeastDelay = func() time.Duration { return 0 }
 	var p *puller
 	p = newPuller(cfg, func() *store { return &store{state: wire.StoreCondition_SERVING} }, func(_ payloads.ID, b *batch.Bundle) { p.cancel(b.Ref) })
 	for number := range uint64(100) {
 		p.need(batch.Ref{Stream: 1, Number: number})
 		if world.RunFor(50 * time.Millisecond); len(p.pulls) > 0 {
 			t.Fatalf("bundle %d has not come", number)
+		}
+	}
+}
+
+// suppliers are stores whose pulls all take one time.
+type suppliers struct {
+	payloads.Stores
+	take  time.Duration
+	asked int
+}
+
+func (s *suppliers) Pull(l loop.Loop, _ payloads.ID, _ wire.Seat, ref batch.Ref, done func(*batch.Bundle)) {
+	s.asked++
+	l.After(s.take, func() { done(&batch.Bundle{Ref: ref}) })
+}
+
+func TestOnePullFindsOutWhetherAQueueHasGone(t *testing.T) {
+	world, keys, stores := simhost.New(1), identitytest.New(7, 1).Cheap(), &suppliers{take: 60 * time.Millisecond}
+	trust := identity.NewTrust(keys.Cluster)
+	process := world.Machine("broker:7400").Start(trust, keys.Credential(0, identity.Broker))
+	cfg := &Config{Loop: process.Loop, Trust: trust, Stores: stores, LeastDelay: func() time.Duration { return 0 }, Arriving: func(wire.Seat) bool { return false }}
+	var p *puller
+	p = newPuller(cfg, func() *store { return &store{state: wire.StoreCondition_SERVING} }, func(_ payloads.ID, b *batch.Bundle) { p.cancel(b.Ref) })
+	for _, h := range p.holders {
+		h.delay.Mean = stores.take
+	}
+	p.fitRoom(stores.take)
+	for number, take := range []time.Duration{stores.take, time.Millisecond} {
+		world.RunFor(2 * maxGrace)
+		stores.take, stores.asked = take, 0
+		if p.need(batch.Ref{Number: uint64(number)}); p.patience() == 0 || stores.asked != 3 {
+			t.Errorf("%d peers were asked, and relays get %v meanwhile", stores.asked, p.patience())
+		}
+		if world.RunFor(2 * take); (p.patience() > 0) != (take > queuedPull) {
+			t.Errorf("after a pull of %v, relays get %v", take, p.patience())
 		}
 	}
 }
