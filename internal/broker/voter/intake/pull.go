@@ -72,6 +72,7 @@ type puller struct {
 	pulls    map[batch.Ref]*search
 	room     int                 // for pulls of ordered bundles at once
 	queueing time.Duration       // on this member's own links, which any answer must wait for
+	crowded  bool                // so many of its stores have full links that a pull could only take another's room
 	narrow   trail               // how long f+1 peers have lately been bringing one bundle
 	answered time.Time           // when a pull last brought a bundle
 	probed   time.Time           // see firstAsked
@@ -128,7 +129,11 @@ func (p *puller) queued() bool {
 
 // patience is how long any relay is waited for. The time of a pull is a sign too, which serves while few members send.
 func (p *puller) patience() time.Duration {
-	return min(max(2*p.queueing, 2*p.lag(), p.reluctance()), maxPatience)
+	patience := min(max(2*p.queueing, 2*p.lag(), p.reluctance()), maxPatience)
+	if p.crowded {
+		return max(patience, slowPull)
+	}
+	return patience
 }
 
 // firstAsked returns how many peers a new pull goes to. Once the news of a queue is old, one pull finds out whether it is still there,

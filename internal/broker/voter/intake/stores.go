@@ -152,6 +152,12 @@ func (st *stores) shuns(s *store) bool {
 	return s != nil && s.state == wire.StoreCondition_SLOW && !slices.Contains(st.fit(), s)
 }
 
+// crowded reports whether no store has room on its link. Two cannot tell whose queue they see.
+func (st *stores) crowded() bool {
+	serving := st.in(wire.StoreCondition_SERVING)
+	return len(serving) > 2 && !slices.ContainsFunc(serving, func(s *store) bool { return !s.crowded })
+}
+
 // share is the part of a well store's load that it should have. It is never quite none.
 func (s *store) share() float64 { return max(1-float64(s.cut)/100, 1e-3) }
 
