@@ -52,7 +52,7 @@ func TestWorkersDoNotChurnWhenEverySourceIsSlow(t *testing.T) {
 	eachSlowness(t, everyBroker, func(t *testing.T, r *rig) {
 		r.flow(5*time.Second, 0)
 		for _, c := range r.consumers {
-			if c.added() >= brokers || len(c.active) > c.cluster().Quorum() {
+			if c.started() >= brokers || len(c.active) > c.cluster().Quorum() {
 				t.Errorf("a worker added %d sources, and has %v", c.added(), c.sourceIDs())
 			}
 		}
