@@ -57,7 +57,7 @@ func (f *Fetcher) surveyBacklog(now time.Time) {
 // noteBacklog is called after each release.
 func (c *cursor) noteBacklog(cost uint64, sentLive bool, now time.Time) {
 	handedOver := !c.flowing && cost < handoffCost
-	c.flowing, c.fetcher.choice.flowing = true, true
+	c.flowing, c.movedAt, c.fetcher.choice.flowing = true, now, true
 	switch {
 	case slices.ContainsFunc(c.tracks, (*track).EndsAtBlock):
 		c.behindUntil = time.Time{}
@@ -72,34 +72,29 @@ func (c *cursor) noteBacklog(cost uint64, sentLive bool, now time.Time) {
 func (c *cursor) patience(now time.Time) time.Duration {
 	f := c.fetcher
 	switch {
+	case c.live() && !c.behind(now) && f.shortOfRoom(now):
+		return max(f.patience(), min(2*f.choice.delay, flowingPatience)) // most spares would be as late
 	case c.live() && !c.behind(now):
 		return f.patience()
 	case c.behind(now) || now.Sub(f.choice.backlogAt) < flowingPatience:
-		return max(flowingPatience, f.patience(), f.round())
+		return max(flowingPatience, f.patience())
 	case !c.flowing && len(f.active) < f.cluster().Quorum() && !f.conditions.Delayed():
 		// It may have just changed hands. Among n-f sources, no liars can hold it up.
-		return max(f.patience(), f.round())
+		return f.patience()
 	}
-	return max(f.patience(), backlogPatience, f.round())
+	return max(f.patience(), backlogPatience)
 }
 
-// Brokers ration old events, and each tells the consumer its share. A lane that advances at half
-// that pace is not held up, however far ahead one source is: a spare would be rationed too.
-
-// timeFor is how long a source may take to send old events of that cost on each lane that is behind.
-func (f *Fetcher) timeFor(cost uint64) time.Duration {
-	const longest = time.Hour // only against overflow
-	seconds := 2 * float64(cost) * float64(max(f.choice.lanesBehind, 1)) / float64(f.choice.share)
-	return time.Duration(min(seconds, longest.Seconds()) * float64(time.Second))
-}
-
-// round is how long a source may take to come round to each lane that is behind.
-func (f *Fetcher) round() time.Duration { return f.timeFor(delivery.MinPortion) }
-
-// excuse accounts for the time that old events of that cost took, which had waited since then.
-// Time is never saved up, so a source that stops is noticed as soon as an unthrottled one.
-func (c *cursor) excuse(cost uint64, since, now time.Time) {
-	c.excusedUntil = since.Add(min(c.fetcher.timeFor(cost), now.Sub(since)))
+// lastMoved is when a wait begins to count. Where a spare takes room, only a standstill brings one, and slowness brings a race.
+// Brokers ration old events and take a consumer's lanes in turn, so there it is enough that some lane moves.
+func (c *cursor) lastMoved(now time.Time) time.Time {
+	switch f := c.fetcher; {
+	case !c.live() && now.Before(f.choice.catchingUpUntil):
+		return sources.Later(c.movedAt, f.choice.backlogAt)
+	case !c.live() || c.behind(now) || f.shortOfRoom(now):
+		return c.movedAt
+	}
+	return time.Time{}
 }
 
 // waitedSince is how much of the time since then is not excused.

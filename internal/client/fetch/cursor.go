@@ -33,6 +33,7 @@ type cursor struct {
 	stopped  bool
 
 	flowing     bool      // it has verified something
+	movedAt     time.Time // when it last did
 	behindUntil time.Time // zero once it has caught up
 
 	width
@@ -44,7 +45,7 @@ type cursor struct {
 	awaited   bool           // the last Take found nothing
 	loan      *lender        // that it has a loan from, if any
 	inLine    *lender        // that it waits for, if any
-	// excusedUntil ends the waiting that is no source's fault, but that of credit or of a throttle.
+	// excusedUntil ends the waiting that is no source's fault, but that of credit.
 	excusedUntil time.Time
 }
 
@@ -65,9 +66,10 @@ func (c *cursor) trackOf(s *source) *track {
 
 // addTrack subscribes at a source, from the first event that is not verified.
 // Where commits are slow, it would send much before it was asked to vouch, and then all of that again.
+// After an outage no older source is left to vouch.
 func (c *cursor) addTrack(s *source) {
 	f, from := c.fetcher, c.end()
-	if now := f.loop.Now(); c.vouching > 0 && (f.conditions.Narrow(now) || now.Before(f.choice.catchingUpUntil)) {
+	if now := f.loop.Now(); f.conditions.InAftermath(now) || c.vouching > 0 && (f.conditions.Narrow(now) || now.Before(f.choice.catchingUpUntil)) {
 		from = c.resumeAt()
 	}
 	c.addTrackFrom(s, from)

@@ -22,6 +22,7 @@ const (
 	heldUp       reason = "an event or voucher was held up"
 	isOnTime     reason = "it has a block that the sources are late with"
 	oneLags      reason = "a source is behind or often late"
+	mayBeQuicker reason = "it may be quicker than the slowest source"
 	warned       reason = "the group warned that a lane would stall"
 	cameBack     reason = "a broker that it had left is due another try"
 

@@ -55,10 +55,11 @@ func (f *Fetcher) reachable(now time.Time) int {
 // Strained reports whether the consumer's own link or processor may be holding its events up.
 // Its sources' full links look the same to it, so it cannot tell while f+1 brokers say that they are delayed.
 func (f *Fetcher) Strained() bool {
-	if quorum.Count(f.sources, func(s *source) bool { return s.status.GetDelayed() }) >= f.witnesses() {
-		return false
-	}
-	return f.conditions.Strained(f.Unvouched(), f.loop.Now())
+	return !f.brokersDelayed() && f.conditions.Strained(f.Unvouched(), f.loop.Now())
+}
+
+func (f *Fetcher) brokersDelayed() bool {
+	return quorum.Count(f.sources, func(s *source) bool { return s.status.GetDelayed() }) >= f.witnesses()
 }
 
 // Unvouched is how long the oldest request for vouchers has waited.

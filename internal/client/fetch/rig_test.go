@@ -82,6 +82,7 @@ type broker struct {
 	unvouching  bool                   // it sends none
 	understated uint64                 // if set, the height that each frame names
 	sendBuffer  int                    // of its kernel, beyond the simulated host's own
+	conns       []transport.Conn       // that its feed has served
 	rig         *rig
 	process     *simhost.Process
 	trust       *identity.Trust
@@ -233,7 +234,10 @@ type misstatingConn struct {
 }
 
 func (n misstating) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
-	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler { return open(&misstatingConn{c, n.broker}) })
+	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler {
+		n.broker.conns = append(n.broker.conns, c)
+		return open(&misstatingConn{c, n.broker})
+	})
 }
 
 func (c *misstatingConn) Queued() int { return max(c.Conn.Queued()-c.broker.sendBuffer, 0) }
