@@ -23,6 +23,7 @@ const (
 	stoodBy      reason = "it was standing by, and the sources are late"
 	isOnTime     reason = "it has a block that the sources are late with"
 	oneLags      reason = "a source is behind or often late"
+	mayBeQuicker reason = "it may be quicker than the slowest source"
 	warned       reason = "the group warned that a lane would stall"
 	cameBack     reason = "a broker that it had left is due another try"
 
