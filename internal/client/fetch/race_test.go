@@ -38,7 +38,7 @@ func newUnevenGroup(t testing.TB, s setup, workers int, loads [brokers]float64) 
 	}
 	for w := range workers {
 		c := g.consume(wire.WorkerID(w+1), lanesUpTo(s.lanes)[w*unevenLanes:][:unevenLanes]...)
-		c.period, c.waits, c.choice.spareUntil = 500*ms, &g.waits, g.world.Now().Add(spareStay)
+		c.period, c.waits, c.choice.wary = 500*ms, &g.waits, true
 		g.clients[w].Machine.Latency = 2 * ms
 	}
 	g.idle(400 * ms)
@@ -50,7 +50,6 @@ func (g *unevenGroup) run(d time.Duration) {
 		g.append(1, unevenEvent, lanesUpTo(g.lanes)...)
 		g.world.RunFor(unevenBlock)
 		g.blocks++
-		g.trace()
 	}
 }
 
