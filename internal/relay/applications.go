@@ -152,7 +152,9 @@ func owed(allowance *rate.Limiter, now time.Time) time.Duration {
 func (as *applications) linkHasQueue() bool {
 	if now := as.loop.Now(); now.Sub(as.looked) >= lookEvery {
 		most := max(modestBytes, as.stream.grant/linkParts)
-		behind := quorum.Count(as.brokers, func(b *broker) bool { return b.votes && b.conn != nil && b.conn.Unsent() > most })
+		behind := quorum.Count(as.brokers, func(b *broker) bool {
+			return b.votes && b.conn != nil && (b.sent < as.stream.next || b.conn.Unsent() > most)
+		})
 		as.looked, as.linkFull = now, behind > as.Client.Trust.Cluster().Faulty()
 	}
 	return as.linkFull

@@ -66,7 +66,7 @@ func (r *Relay) showControls() {
 		guestsWait = guestsWait || member.paused
 	}
 	for _, b := range r.brokers {
-		if c := b.link.Conn(); c != nil && c.Queued() > bundleBytes {
+		if s != nil && b.conn != nil && b.sent < s.next {
 			backedUp = true
 		}
 	}

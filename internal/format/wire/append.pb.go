@@ -573,10 +573,11 @@ type StreamStatus struct {
 	Late  bool   `protobuf:"varint,10,opt,name=late,proto3" json:"late,omitempty"`  // that delay shows a queue
 	Store string `protobuf:"bytes,11,opt,name=store,proto3" json:"store,omitempty"` // the address of the store that the relay should use, if it is at another
 	// The connection that the relay moved from is still read, so what was sent on it need not be sent again.
-	CarryOn       bool  `protobuf:"varint,20,opt,name=carry_on,json=carryOn,proto3" json:"carry_on,omitempty"`
-	Beat          int64 `protobuf:"varint,21,opt,name=beat,proto3" json:"beat,omitempty"`     // the same as block_gap, for relays that keep a beat of their own
-	Clock         int64 `protobuf:"varint,22,opt,name=clock,proto3" json:"clock,omitempty"`   // the brokers' common one. Beats fall at its multiples of their length
-	Ration        int64 `protobuf:"varint,30,opt,name=ration,proto3" json:"ration,omitempty"` // the bytes that may be sent in a second: 0 if there is no limit, and below that if the broker trails
+	CarryOn       bool   `protobuf:"varint,20,opt,name=carry_on,json=carryOn,proto3" json:"carry_on,omitempty"`
+	Beat          int64  `protobuf:"varint,21,opt,name=beat,proto3" json:"beat,omitempty"`                            // the same as block_gap, for relays that keep a beat of their own
+	Clock         int64  `protobuf:"varint,22,opt,name=clock,proto3" json:"clock,omitempty"`                          // the brokers' common one. Beats fall at its multiples of their length
+	SkipBelow     uint64 `protobuf:"varint,23,opt,name=skip_below,json=skipBelow,proto3" json:"skip_below,omitempty"` // the relay is so late that its bundles are being pulled, and need send none below this number
+	Ration        int64  `protobuf:"varint,30,opt,name=ration,proto3" json:"ration,omitempty"`                        // the bytes that may be sent in a second: 0 if there is no limit, and below that if the broker trails
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +706,13 @@ func (x *StreamStatus) GetBeat() int64 {
 func (x *StreamStatus) GetClock() int64 {
 	if x != nil {
 		return x.Clock
+	}
+	return 0
+}
+
+func (x *StreamStatus) GetSkipBelow() uint64 {
+	if x != nil {
+		return x.SkipBelow
 	}
 	return 0
 }
@@ -853,7 +861,7 @@ const file_append_proto_rawDesc = "" +
 	"\rBundleOutcome\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\"\n" +
-	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\xfe\x02\n" +
+	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\x9d\x03\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x1a\n" +
 	"\bexecuted\x18\x02 \x01(\x04R\bexecuted\x12\x1b\n" +
@@ -869,7 +877,9 @@ const file_append_proto_rawDesc = "" +
 	"\x05store\x18\v \x01(\tR\x05store\x12\x19\n" +
 	"\bcarry_on\x18\x14 \x01(\bR\acarryOn\x12\x12\n" +
 	"\x04beat\x18\x15 \x01(\x03R\x04beat\x12\x14\n" +
-	"\x05clock\x18\x16 \x01(\x03R\x05clock\x12\x16\n" +
+	"\x05clock\x18\x16 \x01(\x03R\x05clock\x12\x1d\n" +
+	"\n" +
+	"skip_below\x18\x17 \x01(\x04R\tskipBelow\x12\x16\n" +
 	"\x06ration\x18\x1e \x01(\x03R\x06rationB\t\n" +
 	"\a_resend\"\x90\x01\n" +
 	"\x04Pull\x12\x16\n" +

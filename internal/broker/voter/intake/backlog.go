@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
@@ -57,8 +58,9 @@ type backlog struct {
 	queue    []*want     // not yet started, oldest first
 	handed   []time.Time // when each block was decided that execution has yet to give back
 	late     *lateness
-	ready    uint64 // the height of the last block handed on
-	limit    uint64 // no later one may be
+	bringing func(batch.Ref) *relayConn // returns the relay, if any, that may still bring a bundle
+	ready    uint64                     // the height of the last block handed on
+	limit    uint64                     // no later one may be
 	fetching int
 	ahead    int
 	alarm    *loop.Alarm // calls fetch
@@ -67,15 +69,14 @@ type backlog struct {
 	progress time.Time   // when a wanted bundle last came, or none was wanted
 }
 
-func newBacklog(cfg *Config, p *puller, w *writer) *backlog {
-	bl := &backlog{cfg: cfg, puller: p, writer: w, late: newLateness(cfg), wanted: map[batch.Ref]*want{}, progress: cfg.Loop.Now(), limit: math.MaxUint64}
+func newBacklog(cfg *Config, p *puller, w *writer, bringing func(batch.Ref) *relayConn) *backlog {
+	bl := &backlog{cfg: cfg, puller: p, writer: w, late: newLateness(cfg, p.patience), bringing: bringing, wanted: map[batch.Ref]*want{}, progress: cfg.Loop.Now(), limit: math.MaxUint64}
 	bl.alarm = loop.NewAlarm(cfg.Loop, bl.fetch)
 	return bl
 }
 
-// add queues a block. have holds what the broker has of its bundles, and bringing
-// returns the relay, if any, that may still bring one.
-func (bl *backlog) add(d *control.Decided, have []*held, bringing func(batch.Ref) *relayConn) {
+// add queues a block. have holds what the broker has of its bundles.
+func (bl *backlog) add(d *control.Decided, have []*held) {
 	wb := &waitingBlock{block: d.Block, bundles: make([]*batch.Bundle, len(have)), decided: bl.cfg.Loop.Now()}
 	for i, h := range have {
 		if h != nil && h.bundle != nil && (bl.ahead < maxKept || !h.synced && bl.writer.pending(h.ref) == nil) {
@@ -83,10 +84,10 @@ func (bl *backlog) add(d *control.Decided, have []*held, bringing func(batch.Ref
 			bl.ahead += h.bundle.Memory()
 			continue
 		}
-		w := &want{ref: d.Bundles[i], block: wb, index: i}
+		w := &want{ref: d.Bundles[i], block: wb, index: i, since: wb.decided}
 		if h != nil {
 			w.onDisk, w.at = true, h.at
-		} else if relay := bringing(w.ref); relay != nil {
+		} else if relay := bl.bringing(w.ref); relay != nil {
 			bl.late.expect(w, relay)
 		}
 		wb.missing++
@@ -221,10 +222,24 @@ func (bl *backlog) fetch() {
 
 // grace returns how much longer to wait for a relay to bring a bundle.
 func (bl *backlog) grace(w *want) time.Duration {
-	if w.relay == nil || !w.relay.mayBring(w.ref) {
-		return 0
+	if w.relay == nil || !w.relay.mayBring(w.ref) { // the stream may have moved
+		relay := bl.bringing(w.ref)
+		if bl.late.stopExpecting(w); relay == nil || w.onDisk {
+			return 0
+		}
+		bl.late.expect(w, relay)
 	}
 	return bl.late.wait(w.relay, w.since, bl.cfg.graces().ordered)
+}
+
+// firstUnsought returns the number of a stream's first bundle that is wanted and not yet being pulled, if that is below a limit.
+func (bl *backlog) firstUnsought(id wire.StreamID, limit uint64) uint64 {
+	for _, w := range bl.queue {
+		if w.ref.Stream == id && !w.onDisk && bl.wanted[w.ref] == w {
+			return min(w.ref.Number, limit)
+		}
+	}
+	return limit
 }
 
 func (bl *backlog) read(w *want) {

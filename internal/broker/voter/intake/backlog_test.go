@@ -25,13 +25,13 @@ func TestRelaysThatChatterCannotPutOffPullsForEver(t *testing.T) {
 
 	// Two hostile relays send all but the ordered bundle, and an honest one has just died.
 	decided := &control.Decided{Block: &control.Block{}, Bundles: []batch.Ref{{Stream: 1}, {Stream: 2}, {Stream: 3}}}
-	newBacklog(cfg, puller, nil).add(decided, make([]*held, 3), func(ref batch.Ref) *relayConn {
+	newBacklog(cfg, puller, nil, func(ref batch.Ref) *relayConn {
 		r := &relayConn{member: wire.MemberID(ref.Stream), stream: ref.Stream, started: true, heard: cfg.Loop.Now()}
 		if ref.Stream != 3 {
 			loop.Every(cfg.Loop, 50*time.Millisecond, func() { r.heard = cfg.Loop.Now() })
 		}
 		return r
-	})
+	}).add(decided, make([]*held, 3))
 	// While three members' bundles are late, it is this broker's link that is full, and pulls would fill it further.
 	if world.RunFor(200 * time.Millisecond); len(puller.pulls) > 0 {
 		t.Errorf("%d bundles are being pulled already", len(puller.pulls))
@@ -47,13 +47,13 @@ func behindBy(lacking int, later *batch.Bundle) *backlog {
 	trust := identity.NewTrust(keys.Cluster)
 	process := simhost.New(1).Machine("broker:7400").Start(trust, keys.Credential(0, identity.Broker))
 	cfg := &Config{Loop: process.Loop, Trust: trust, Ready: func(*control.Block, []*batch.Bundle) {}}
-	bl := newBacklog(cfg, newPuller(cfg, noStore, nil), newWriter(cfg, nil, nil))
+	bl := newBacklog(cfg, newPuller(cfg, noStore, nil), newWriter(cfg, nil, nil), func(batch.Ref) *relayConn { return nil })
 	for n := range lacking + 400 {
 		ref := batch.Ref{Number: uint64(n)}
 		if n >= lacking {
 			bl.writer.unwritten[ref] = &held{ref: ref, bundle: later}
 		}
-		bl.add(&control.Decided{Block: &control.Block{}, Bundles: []batch.Ref{ref}}, []*held{bl.writer.unwritten[ref]}, func(batch.Ref) *relayConn { return nil })
+		bl.add(&control.Decided{Block: &control.Block{}, Bundles: []batch.Ref{ref}}, []*held{bl.writer.unwritten[ref]})
 	}
 	return bl
 }

@@ -30,7 +30,7 @@ type lateness struct {
 	ordered map[*relayConn][]*want // that each owes, oldest first
 	gaps    map[wire.StreamID]owing
 	// patience is how long any relay is waited for, since this member's own links are that slow.
-	patience time.Duration
+	patience func() time.Duration
 }
 
 // owing is a relay that may still bring an unordered bundle.
@@ -40,12 +40,12 @@ type owing struct {
 	since time.Time
 }
 
-func newLateness(cfg *Config) *lateness {
-	return &lateness{cfg: cfg, ordered: map[*relayConn][]*want{}, gaps: map[wire.StreamID]owing{}}
+func newLateness(cfg *Config, patience func() time.Duration) *lateness {
+	return &lateness{cfg: cfg, patience: patience, ordered: map[*relayConn][]*want{}, gaps: map[wire.StreamID]owing{}}
 }
 
 func (l *lateness) expect(w *want, from *relayConn) {
-	w.relay, w.since = from, l.cfg.Loop.Now()
+	w.relay = from
 	from.trail.lacks(w.ref.Number, w.since)
 	l.ordered[from] = append(l.ordered[from], w)
 }
@@ -99,10 +99,13 @@ func (l *lateness) wait(r *relayConn, since time.Time, grace time.Duration) time
 	if wait := grace - now.Sub(since); wait > 0 {
 		return wait
 	}
-	if wait := l.patience - now.Sub(since); r != nil && wait > 0 {
+	if r == nil {
+		return 0
+	}
+	if wait := l.patience() - now.Sub(since); wait > 0 {
 		return min(wait, tickEvery)
 	}
-	if r != nil && now.Sub(r.heard) < credit.Silence && now.Sub(since) < maxGrace && l.crowded(since) {
+	if now.Sub(r.heard) < credit.Silence && now.Sub(since) < maxGrace && l.crowded(since) {
 		return l.cfg.graces().ordered
 	}
 	return 0

@@ -269,7 +269,7 @@ func (m *move) note(r *relayConn, number uint64) {
 	if r == m.to {
 		m.first = min(m.first, number)
 	}
-	if m.from.next >= m.first {
+	if max(m.from.next, m.from.skipBelow, m.to.skipBelow) >= m.first {
 		m.end()
 	}
 }

@@ -38,15 +38,22 @@ const (
 
 // holder is a peer that bundles can be pulled from.
 type holder struct {
-	id    wire.Seat
-	delay measure.Average[time.Duration] // raised by each failure
-	owed  int                            // answers to come
-	owes  map[batch.Ref]int              // the same, by bundle
+	id       wire.Seat
+	delay    measure.Average[time.Duration] // raised by each failure
+	observed time.Time
+	owed     int               // answers to come
+	owes     map[batch.Ref]int // the same, by bundle
 }
 
 func (h *holder) cost() time.Duration { return h.delay.Mean * time.Duration(1+h.owed) }
 
-func (h *holder) observe(delay time.Duration) { h.delay.Add(delay, 4) }
+// observe forgets a queue that has gone since the peer was last asked.
+func (h *holder) observe(delay time.Duration, now time.Time) {
+	if h.delay.Add(delay, 4); now.Sub(h.observed) > maxGrace {
+		h.delay.Mean = min(h.delay.Mean, delay)
+	}
+	h.observed = now
+}
 
 // search is the pulling of one bundle.
 type search struct {
@@ -67,6 +74,7 @@ type puller struct {
 	queueing time.Duration       // on this member's own links, which any answer must wait for
 	narrow   trail               // how long f+1 peers have lately been bringing one bundle
 	answered time.Time           // when a pull last brought a bundle
+	probed   time.Time           // see firstAsked
 	gaps     wire.PerMember[int] // pulls of unordered bundles, by member
 	store    func() *store       // for the next pull, or nil if there is none to keep what it would bring
 	arrived  func(payloads.ID, *batch.Bundle)
@@ -108,10 +116,29 @@ func (p *puller) lag() time.Duration {
 // reluctance returns how long to wait for a relay while pulls meet even a short queue. The backlog of
 // only f members can fill the links, and pulling its bundles too would take all the room that is spare.
 func (p *puller) reluctance() time.Duration {
-	if least := p.quickest(); least > p.cfg.LeastDelay()/4+queuedPull && p.cfg.Loop.Now().Sub(p.answered) < maxGrace {
-		return min(4*least, slowPull)
+	if now := p.cfg.Loop.Now(); min(now.Sub(p.answered), now.Sub(p.probed)) < maxGrace && p.queued() {
+		return min(4*p.quickest(), slowPull)
 	}
 	return 0
+}
+
+func (p *puller) queued() bool {
+	return !p.answered.IsZero() && p.quickest() > p.cfg.LeastDelay()/4+queuedPull
+}
+
+// patience is how long any relay is waited for. The time of a pull is a sign too, which serves while few members send.
+func (p *puller) patience() time.Duration {
+	return min(max(2*p.queueing, 2*p.lag(), p.reluctance()), maxPatience)
+}
+
+// firstAsked returns how many peers a new pull goes to. Once the news of a queue is old, one pull finds out whether it is still there,
+// from enough peers to have an honest one. To pull all the late bundles at once would add to it.
+func (p *puller) firstAsked() int {
+	if p.reluctance() > 0 || p.lag() > 0 || !p.queued() {
+		return 1
+	}
+	p.probed = p.cfg.Loop.Now()
+	return p.cfg.Trust.Cluster().Witnesses()
 }
 
 // fitRoom takes the time of a pull that brought its bundle.
@@ -163,7 +190,7 @@ func (p *puller) start(s *search) {
 		})
 		return
 	}
-	p.outwait(s, time.Time{}, func() { p.ask(s, 1) })
+	p.outwait(s, time.Time{}, func() { p.ask(s, p.firstAsked()) })
 }
 
 func (p *puller) cancel(ref batch.Ref) {
@@ -198,7 +225,7 @@ func (p *puller) ask(s *search, peers int) {
 	since := p.cfg.Loop.Now()
 	passOver := func() {
 		for _, h := range s.asked {
-			h.observe(p.cfg.Loop.Now().Sub(since))
+			h.observe(p.cfg.Loop.Now().Sub(since), p.cfg.Loop.Now())
 		}
 		// Where pulls are quick there is room for more, so f silent peers cost one wait between them.
 		if p.cfg.split() && hedge <= 2*least && peers == 1 && p.owing(s.ref) <= 1 {
@@ -254,7 +281,7 @@ func (p *puller) askOf(h *holder, s *search) bool {
 			p.fitRoom(delay)
 		}
 		if i >= 0 || b != nil && delay > slowPull {
-			h.observe(min(delay, maxPatience))
+			h.observe(min(delay, maxPatience), p.cfg.Loop.Now())
 		}
 		switch {
 		case b != nil && p.pulls[s.ref] != nil && at.takes():
@@ -335,10 +362,4 @@ func (rs *relays) lag() time.Duration {
 	}
 	most := min(len(cluster.Stores(rs.cfg.Self))/2+1, len(stores))
 	return min(quorum.Reached(cluster.Witnesses(), members), quorum.Reached(most, stores))
-}
-
-// reviewPatience takes the time of a pull for a sign too, which serves while few members send.
-func (in *Intake) reviewPatience() {
-	in.puller.queueing = in.relays.lag()
-	in.backlog.late.patience = min(max(2*in.puller.queueing, 2*in.puller.lag(), in.puller.reluctance()), maxPatience)
 }
