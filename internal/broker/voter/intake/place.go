@@ -175,6 +175,9 @@ func (rs *relays) fleeSlowLink(r *relayConn, s *stream) {
 	if len(others) == 0 {
 		return
 	}
+	if now.Sub(r.heard) >= (lateTicks-1)*tickEvery { // it has brought nothing in those ticks, so its store may have stopped
+		return
+	}
 	if now.Sub(p.fled.until) > maxRest {
 		p.fled.span = 0
 	}
