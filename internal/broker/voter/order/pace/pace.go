@@ -14,11 +14,13 @@ type Pace struct {
 	since  time.Duration
 	before time.Duration // the proposal before that
 	braked time.Duration // the brake in force
+	apart  bool
 }
 
 // Restart follows a height's first proposal, or its decision if this broker saw none.
 func (p *Pace) Restart(now time.Duration, c Conditions, brake time.Duration) {
 	p.before, p.since, p.Schedule = p.since, now, c.schedule()
+	p.apart = p.Report > 0 && p.Ahead > 0 && c.height() > p.Propose
 	// The backlog dips whenever execution gets through a batch, so the brake is let off by degrees.
 	p.braked = max(brake, min(p.braked*7/8, (p.braked+maxBrake)/2))
 	p.Vote = max(p.Vote, p.braked)
@@ -40,6 +42,23 @@ func (p *Pace) UntilReport(now, sent time.Duration) time.Duration {
 		return 0
 	}
 	return p.Until(now, p.Report)
+}
+
+// ReportsApart reports whether the next block is likely to go ahead of this one's decision. A report that waited
+// for an ACCEPT would then miss it.
+func (p *Pace) ReportsApart() bool { return p.apart }
+
+// Confidence is how long only the leader may have a report, which is until the next proposal should have come.
+func (p *Pace) Confidence() time.Duration {
+	if p.ReportsApart() {
+		return p.Ahead + reportMargin
+	}
+	return p.Propose
+}
+
+// TakesReport reports whether a vote should carry the news of a broker that last reported at some time.
+func (p *Pace) TakesReport(now, sent time.Duration) bool {
+	return p.UntilReport(now, sent) == 0 && (p.OwesReport(sent) || !p.ReportsApart())
 }
 
 // VoteTime is what a vote takes with such a sync. A height has three, so the brake counts as a third of each, and no leader is blamed for it.

@@ -55,3 +55,13 @@ func TestBlocksGoFreeOnlyWhereABeatsBundlesComeFarApartAndBlocksCanBeAfforded(t 
 		}
 	}
 }
+
+// A new load passes through longer beats, and a broker keeps its wish while that is near.
+func TestTheFullLoadEndsAtOneBeatWhicheverItHadBefore(t *testing.T) {
+	needed, _ := Conditions{Stores: 6, Fed: 300}.Needed(tempo.Load{Producers: 175, Relays: 24, Weight: tempo.Weight(400_000, 400_000*1100)})
+	for _, before := range []time.Duration{4 * ms, 6 * ms, 12 * ms, 16 * ms} {
+		if wish := tempo.Wish(before, needed); wish != 8*ms {
+			t.Errorf("after a beat of %v it wishes for %v", before, wish)
+		}
+	}
+}
