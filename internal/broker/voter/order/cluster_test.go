@@ -57,6 +57,7 @@ type broker struct {
 	reports     int
 	behind      bool
 	hasty       bool // it leads with no regard to the pace
+	robbed      bool // its host is what makes its timers late
 	failure     error
 	lacks       uint64                      // the first block, if any, whose bundles it cannot find
 	lacksOthers bool                        // it cannot find those of undecided blocks
@@ -141,6 +142,7 @@ func (c *cluster) startFrom(b *broker, state *control.State) {
 		Decided:    func(d *control.Decided) { c.decided(b, d) },
 		Reported:   func(*control.Report, uint64) { b.reports++ },
 		Behind:     func(uint64) { b.behind = true },
+		Robbed:     func() bool { return b.robbed },
 		Rejoined:   func() {},
 		Lied:       c.lied,
 	})

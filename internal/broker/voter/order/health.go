@@ -88,7 +88,7 @@ func (o *Order) Away(member wire.MemberID) bool {
 
 var (
 	blockPaceGauge = &measure.Gauge{Name: "order_block_pace_seconds", Help: "The least time that a leader leaves between blocks."}
-	latenessGauge  = &measure.Gauge{Name: "order_timer_lateness_seconds", Help: "How late this broker's timers are, which lengthens that time."}
+	latenessGauge  = &measure.Gauge{Name: "order_timer_lateness_seconds", Help: "How late this broker's timers are, which lengthens that time. It leaves out what a crowded host causes while processors are idle."}
 	reportsGauge   = &measure.Gauge{Name: "order_needs_reports", Help: "1 if the member's bundles have been too late or too many to be proposed as they arrive."}
 	tripGauge      = &measure.Gauge{Name: "order_round_trip_seconds", Help: "The usual round trip to a quorum, with its queues."}
 	syncGauge      = &measure.Gauge{Name: "order_sync_seconds", Help: "What a sync of the vote log takes."}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/voter/order/pace"
 	"github.com/tallyway/tallylog/internal/broker/voter/order/timing"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -42,7 +43,7 @@ func (o *Order) considerHeir() {
 			rows = append(rows, p.link.distances)
 		}
 	}
-	if best, found := timing.Heir(cluster, term, rows, func(id wire.Seat) time.Duration { return o.latenessOf(o.peers[id]) }); found {
+	if best, found := timing.Heir(cluster, term, rows, func(id wire.Seat) time.Duration { return pace.Claimed(o.lagOf(o.peers[id])) }); found {
 		o.cfg.Log.Info("resigning to a leader that is better placed", "heir", cluster.Roster().Leader(best))
 		o.succession.MakeWay(best, nextTurn(cluster, term))
 		o.resignTo(best)
@@ -53,16 +54,23 @@ func (o *Order) considerHeir() {
 func (o *Order) lagsAfter(seat wire.Seat) (lags timing.Lags) {
 	at := slices.IndexFunc(o.voters, func(p *peer) bool { return p.id == seat })
 	for _, p := range slices.Concat(o.voters[at+1:], o.voters[:max(at, 0)]) {
-		switch {
-		case p.id == o.self:
-			lags = append(lags, o.lag.Mean())
-		case o.isVoting(p) && !o.isLate(p):
-			lags = append(lags, max(o.latenessOf(p), p.link.lag)) // a broker of an earlier release says only the first
-		default:
+		if p.id == o.self || o.isVoting(p) && !o.isLate(p) {
+			lags = append(lags, o.lagOf(p))
+		} else {
 			lags = append(lags, timing.Unfit)
 		}
 	}
 	return lags
+}
+
+// lagOf is how late a broker's timers are, whatever the cause.
+func (o *Order) lagOf(p *peer) time.Duration {
+	if p.id == o.self {
+		return o.lag.Mean()
+	} else if p.link == nil {
+		return 0
+	}
+	return max(o.latenessOf(p), p.link.lag) // a broker of an earlier release says only the first
 }
 
 // leaveCrowding passes the lead to the first in turn that is clearly quieter. One that is as crowded

@@ -89,6 +89,31 @@ func TestBlocksAreFewerOnlyIfMostBrokersAreShortOfProcessors(t *testing.T) {
 	}
 }
 
+func TestBlocksKeepTheirPaceWhileOnlyHostsMakeTimersLate(t *testing.T) {
+	t.Parallel()
+	blocks := func(robbed bool) int {
+		c := starved(t, 7, func(c *cluster) {
+			for _, b := range c.brokers {
+				b.robbed = robbed
+			}
+		})
+		c.RunFor(2 * time.Second)
+		c.wantTerm(c.brokers[3], 0)
+		return c.blocksInASecond()
+	}
+	if robbed, full := blocks(true), blocks(false); robbed < 2*full {
+		t.Errorf("%d blocks a second on crowded hosts, and %d on full machines", robbed, full)
+	}
+}
+
+func TestALeaderStillLeavesACrowdedHost(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	c.brokers[0].TimerLag, c.brokers[0].robbed = 4*time.Millisecond, true
+	c.RunFor(5 * time.Second)
+	c.wantTerm(c.brokers[3], 1)
+}
+
 // The leader then takes the one slow broker for part of every quorum, and its followers do not.
 func TestLiarsThatLookSlowOnlyToTheLeaderCannotMakeItRestTooLong(t *testing.T) {
 	t.Parallel()
@@ -177,5 +202,30 @@ func TestAHastyLeaderCannotPutReportsOff(t *testing.T) {
 		if gap, wait := c.holdSteadily(); wait > 3*gap {
 			t.Errorf("bundles took %v to be ordered, with %v between blocks", wait, gap)
 		}
+	}
+}
+
+// A height takes longer than the gap here, so each block goes ahead of the last one's decision, and of its ACCEPTs.
+func TestAReportIsInTimeForABlockThatGoesAhead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 1, identitytest.Stores(1))
+	c.Latency = simhost.Delay{Min: 1800 * time.Microsecond, Max: 2200 * time.Microsecond}
+	c.Work, c.Scheduling = simhost.Delay{}, simhost.Delay{}
+	for _, b := range c.brokers {
+		b.SyncTime = 2700 * time.Microsecond
+	}
+	c.run()
+	c.RunFor(2 * time.Second)
+	c.openStream()
+	apart := 0
+	c.edit = func(_, to wire.Seat, frame *wire.OrderFrame) {
+		if to != 0 && frame.Report != nil && frame.Content == nil {
+			apart++
+		}
+	}
+	// A hop to the leader, half a gap and a height take 15 ms.
+	c.atMost("the mean wait", c.holdEvery(time.Millisecond), 31*time.Millisecond/2)
+	if apart > 100 {
+		t.Errorf("followers got %d reports in frames of their own", apart)
 	}
 }

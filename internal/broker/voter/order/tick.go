@@ -61,7 +61,7 @@ func (o *Order) wake() {
 
 func (o *Order) tick() {
 	if due := o.ticker.due; !due.IsZero() {
-		o.lateness.Add(o.cfg.Loop.Now().Sub(due))
+		o.lateness.Add(o.cfg.Loop.Now().Sub(due), o.cfg.Robbed)
 		o.lag.Add(o.cfg.Loop.Now().Sub(due))
 	}
 	o.wake()

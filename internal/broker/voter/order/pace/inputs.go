@@ -25,9 +25,13 @@ type Lateness struct {
 	late measure.Average[time.Duration] // past timerSlack
 }
 
-// Add takes how late one tick was.
-func (l *Lateness) Add(late time.Duration) {
-	l.late.Add(min(max(late-timerSlack, 0), maxSample), samplesAveraged)
+// Add takes how late one tick was. That does not count while robbed, which may be nil, says that the
+// machine's host is the cause: fewer blocks would free nothing, and only add to each wait.
+func (l *Lateness) Add(late time.Duration, robbed func() bool) {
+	if late <= timerSlack || robbed != nil && robbed() {
+		late = timerSlack
+	}
+	l.late.Add(min(late-timerSlack, maxSample), samplesAveraged)
 }
 
 // Mean is that of recent ticks.

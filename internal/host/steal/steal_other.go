@@ -1,0 +1,5 @@
+//go:build !linux
+
+package steal
+
+func read() spent { return spent{} }
