@@ -30,6 +30,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [one-beat](decisions/one-beat.md) | Batches, bundles and blocks keep to one beat |
 | [where-time-goes](decisions/where-time-goes.md) | Who waits for whom at the full load, beside the limit |
 | [free-blocks](decisions/free-blocks.md) | Blocks go free of the beat at the full load, and late streams move |
+| [reports-in-time](decisions/reports-in-time.md) | Reports do not wait for an ACCEPT, and a crowded host does not lengthen the beat |
 | [block-costs](decisions/block-costs.md) | Reports go to the leader alone, and the pace follows the workers |
 | [wake-ups](decisions/wake-ups.md) | A reader drives an idle loop itself |
 | [timers](decisions/timers.md) | A loop keeps its own timers, and the kernel rings for the soon ones |
