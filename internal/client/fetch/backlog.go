@@ -86,10 +86,10 @@ func (c *cursor) patience(now time.Time) time.Duration {
 }
 
 // lastMoved is when a wait begins to count. Where a spare takes room, only a standstill brings one, and slowness brings a race.
-// Brokers ration old events and take a consumer's lanes in turn, so there it is enough that some lane moves.
+// Brokers that ration old events take a consumer's lanes in turn, so there it is enough that some lane moves.
 func (c *cursor) lastMoved(now time.Time) time.Time {
 	switch f := c.fetcher; {
-	case !c.live() && now.Before(f.choice.catchingUpUntil):
+	case !c.live() && f.choice.rationed:
 		return sources.Later(c.movedAt, f.choice.backlogAt)
 	case !c.live() || c.behind(now) || f.shortOfRoom(now):
 		return c.movedAt

@@ -84,7 +84,7 @@ func (c *cursor) addTrackFrom(s *source, from uint64) {
 	if f.cfg.Group != "" {
 		receipt = delivery.NewReceipt(f.hello, c.strand, c.epoch, from)
 	}
-	t := &track{Copy: c.verifier.Add(s.id, from, receipt), cursor: c, source: s, id: f.newID()}
+	t := &track{Copy: c.verifier.Add(s.id, from, receipt), cursor: c, source: s, id: f.newID(), sentAt: f.loop.Now()}
 	if from < c.end() {
 		t.fallBehind(resending, f.loop.Now())
 	} else {

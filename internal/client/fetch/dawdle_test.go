@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +13,8 @@ import (
 // dawdling acts late on credit, while its statuses and vouchers stay prompt.
 type dawdling struct {
 	transport.Network
-	delay *time.Duration
+	delay   *time.Duration
+	starves *bool
 }
 
 func (n dawdling) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
@@ -20,6 +22,7 @@ func (n dawdling) Serve(l loop.Loop, ch transport.Channel, open transport.Opener
 		h := open(c)
 		receive := h.Receive
 		h.Receive = transport.Decoding(func(up *wire.FeedUp, _ []byte) (func(), error) {
+			up.Subscriptions = slices.DeleteFunc(up.Subscriptions, func(s *wire.FeedSubscription) bool { return *n.starves && s.Lane == 0 && s.Credit > 0 })
 			if *n.delay == 0 || len(up.Subscriptions) == 0 {
 				return receive(transport.Frame{Head: wire.Encode(up)})
 			}

@@ -58,7 +58,19 @@ func (f *Fetcher) shedSpares(now time.Time) {
 }
 
 // byHeadway puts first the source that has sent the most. Whoever took over from it would have to send that again.
-func byHeadway(a, b *source) int { return cmp.Compare(b.headway(), a.headway()) }
+// One that starves a lane comes last, however far it leads on the others.
+func byHeadway(a, b *source) int {
+	return cmp.Or(cmp.Compare(a.lanesStarved(), b.lanesStarved()), cmp.Compare(b.headway(), a.headway()))
+}
+
+// lanesStarved counts those on which it owes verified events, and has long sent nothing.
+func (s *source) lanesStarved() int {
+	now := s.fetcher.loop.Now()
+	return quorum.Count(s.fetcher.cursors, func(c *cursor) bool {
+		t := c.trackOf(s)
+		return t != nil && t.progress == trailing && now.Sub(t.sentAt) > flowingPatience/2
+	})
+}
 
 func (s *source) headway() (events uint64) {
 	for _, c := range s.fetcher.cursors {

@@ -12,9 +12,8 @@ import (
 // unevenGroup is a group whose brokers' links set its pace. Its workers get as many bytes each as those of the main job.
 type unevenGroup struct {
 	*rig
-	workers int
-	blocks  int
-	waits   []time.Duration
+	blocks int
+	waits  []time.Duration
 }
 
 const unevenBlock, unevenEvent, unevenLanes = 40 * ms, 16 << 10, 3
@@ -22,7 +21,7 @@ const unevenBlock, unevenEvent, unevenLanes = 40 * ms, 16 << 10, 3
 // newUnevenGroup takes each broker's link in loads, where one load carries a copy of every event. Each states how long its link's queue is.
 func newUnevenGroup(t testing.TB, s setup, workers int, loads [brokers]float64) *unevenGroup {
 	s.lanes = uint32(workers * unevenLanes)
-	g := &unevenGroup{rig: newRig(t, s), workers: workers}
+	g := &unevenGroup{rig: newRig(t, s)}
 	load := workers * unevenLanes * (unevenEvent + 100) * int(time.Second/unevenBlock)
 	for id, b := range g.brokers {
 		link := &simhost.Link{BytesPerSecond: int(loads[id] * float64(load))}
@@ -132,22 +131,110 @@ func BenchmarkUnevenLinks(b *testing.B) {
 	}
 }
 
-// smallGroup has room for 1.8 loads of f+1 copies, but the three brokers that are back first have room for under one.
-func smallGroup(t *testing.T, seed uint64, loads [brokers]float64) *unevenGroup {
-	return newUnevenGroup(t, setup{seed: seed}, 7, loads)
+// The links have room for 1.9 loads of f+1 copies, but the three brokers that are back first have room for only 0.4.
+func TestAfterAnOutageAGroupSpreadsOverTheBrokersByWhatEachCanSend(t *testing.T) {
+	t.Parallel()
+	g := newUnevenGroup(t, setup{}, 7, [brokers]float64{.4, 1.1, .5, 1.1, .5, 1, 1})
+	if level, copies := g.outage(3 * time.Second); level > 20*time.Second || copies > 3.7 {
+		t.Errorf("it was level after %v, and took %.2f copies", level, copies)
+	}
 }
 
-func TestAfterAnOutageAGroupSpreadsOverAllBrokersByWhatEachCanSend(t *testing.T) {
-	t.Parallel()
-	g := smallGroup(t, 1, [brokers]float64{.4, 1.1, .5, 1.1, .5, 1, 1})
-	level, copies := g.outage(3 * time.Second)
-	t.Log(level, copies)
+// lateWorker has a backlog on two lanes, and the sources 1 to 3. Each broker's link carries 100 events a second.
+func lateWorker(t *testing.T, seed uint64) (*rig, *consumer) {
+	const events, size = 800, 60_000
+	r := newRig(t, setup{seed: seed})
+	for range events / 10 {
+		r.append(10, size, 0, 1)
+	}
+	for _, b := range r.brokers {
+		b.process.Machine.Link = &simhost.Link{BytesPerSecond: 100 * size}
+		b.misstate = func(s *wire.FeedStatus) { s.Delayed, s.Delay = true, int64(200*ms) }
+	}
+	c := r.consume(1, 0, 1)
+	c.period = 500 * ms
+	r.idle(2 * time.Second)
+	return r, c
 }
 
-func TestBrokersThatStateNoDelayAndTrickleGetFewRacesAndHoldNobodyUp(t *testing.T) {
+func TestAWorkerWhoseSourcesAreAsLateAsAnyOtherRacesNone(t *testing.T) {
 	t.Parallel()
-	g := smallGroup(t, 1, [brokers]float64{.7, .7, 1.4, 1.4, 1.4, .05, .05})
-	g.brokers[5].misstate, g.brokers[6].misstate = nil, nil
-	level, copies := g.outage(3 * time.Second)
-	t.Log(level, copies)
+	r, c := lateWorker(t, 0)
+	if r.idle(8 * time.Second); c.added() > 0 {
+		t.Errorf("it added %d sources", c.added())
+	}
+}
+
+func TestBrokersThatStateNoDelayAndSendNothingCannotDrawEveryRace(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		r, c := lateWorker(t, seed)
+		for _, id := range []wire.Seat{0, 4} {
+			r.brokers[id].dawdle, r.brokers[id].misstate = time.Hour, nil
+		}
+		r.brokers[1].process.Machine.Link.BytesPerSecond /= 4
+		if r.idle(10 * time.Second); c.sources[1].endedAt.IsZero() {
+			t.Errorf("seed %d: the slow source never went, and the sources are %v", seed, c.sourceIDs())
+		}
+	}
+}
+
+func TestABrokerThatLosesARaceRests(t *testing.T) {
+	t.Parallel()
+	r, c := lateWorker(t, 0)
+	for _, b := range r.brokers {
+		b.misstate = func(s *wire.FeedStatus) { s.Delayed, s.Delay = true, int64(longestDelay) }
+	}
+	r.brokers[0].dawdle, r.brokers[0].misstate = time.Hour, nil
+	if r.idle(10 * time.Second); c.added() == 0 || c.added() > 3 {
+		t.Errorf("it had %d races", c.added())
+	}
+}
+
+// They state no delay, and one source cannot show either to be slow.
+func TestTwoSourcesThatBeginToTrickleTogetherAreLeft(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		r, c := lateWorker(t, seed)
+		for _, b := range r.brokers[1:3] {
+			b.misstate = nil
+			b.process.Machine.Link.BytesPerSecond /= 4
+		}
+		r.idle(6 * time.Second)
+		before := c.next[0] + c.next[1]
+		if r.idle(4 * time.Second); c.next[0]+c.next[1]-before < 300 {
+			t.Errorf("seed %d: %d events came in 4 s, from %v", seed, c.next[0]+c.next[1]-before, c.sourceIDs())
+		}
+	}
+}
+
+func TestSourcesThatLeadOnOneLaneAndStarveAnotherAreLeft(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		r, c := lateWorker(t, seed)
+		for _, b := range r.brokers[1:3] {
+			b.misstate, b.starves = nil, true
+		}
+		if r.idle(12 * time.Second); c.next[0] < 320 {
+			t.Errorf("seed %d: the lanes are at %v, with the sources %v", seed, c.next, c.sourceIDs())
+		}
+	}
+}
+
+func TestAfterAnOutageNoSourceSendsABacklogTwice(t *testing.T) {
+	r := newRig(t, setup{})
+	c := r.consume(1, 0)
+	c.period = time.Second
+	r.flow(500*ms, 0)
+	for _, b := range r.brokers {
+		b.feed.SetServing(false)
+	}
+	r.flow(2*time.Second, 0)
+	sent, uncommitted := r.sent, len(r.truth[0])-int(c.committed[0])
+	for _, b := range r.brokers {
+		b.feed.SetServing(true)
+	}
+	if c.mustCatchUp(2 * time.Second); r.sent-sent > 3*uncommitted {
+		t.Errorf("%d copies were sent of %d events", r.sent-sent, uncommitted)
+	}
 }

@@ -79,6 +79,7 @@ type rig struct {
 type broker struct {
 	dawdle      time.Duration
 	startTakes  time.Duration          // for a lane that is not open here already
+	starves     bool                   // it takes no more credit for lane 0
 	delayed     bool                   // its new events are held up
 	misstate    func(*wire.FeedStatus) // if set, it changes each status
 	misvouches  bool                   // it signs vouchers badly
@@ -136,7 +137,7 @@ func (r *rig) startBroker(id wire.Seat) *broker {
 			Lies: []string{lie}, Active: func() bool { return r.lying }, Tally: &r.tally,
 		})
 	}
-	network = dawdling{network, &b.dawdle}
+	network = dawdling{network, &b.dawdle, &b.starves}
 	network = starting{network, &b.startTakes}
 	network = misstating{network, b}
 	b.process = p

@@ -37,6 +37,7 @@ type track struct {
 	window
 
 	progress progress
+	sentAt   time.Time // when its last part came, or it was opened
 	// Unless it is level, it has owed the events below owedTo since owedSince.
 	owedTo      uint64
 	owedSince   time.Time
@@ -80,6 +81,7 @@ func (t *track) receive(p *verify.Part) error {
 	}
 	t.resume()
 	t.spend(p.Cost)
+	t.sentAt = t.cursor.fetcher.arrived
 	return nil
 }
 

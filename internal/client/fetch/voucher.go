@@ -117,7 +117,7 @@ func (f *Fetcher) pursue(r *voucherRequest) {
 		for _, n := range r.needs {
 			if !r.has(s) && s.cannotVouch(n) && !r.patch.has(s.id) {
 				n.cursor.rewind(s)
-				f.choice.addedAt = now // it gets its chance before another is added
+				s.addedAt, f.choice.addedAt = f.loop.Now(), f.loop.Now() // it gets its chance before another is added
 			}
 		}
 	}
