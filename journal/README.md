@@ -66,6 +66,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [spool](decisions/spool.md) | A backlog waits in lane order, and a sweep reads its bundles once |
 | [diversions](decisions/diversions.md) | A feed owes no wait that the owner's own member has caused |
 | [sweeping-from-memory](decisions/sweeping-from-memory.md) | Owners wait for the sweep, and what they are sent is never spilled |
+| [serving-a-backlog](decisions/serving-a-backlog.md) | A backlog is gathered only where it is served, and has no limit of its own |
 | [replays](decisions/replays.md) | A reader's lanes are read together, in the order of their bundles |
 | [client-heuristics](decisions/client-heuristics.md) | A consumer keeps its allowances for rationed sources, and its partial commits |
 | [spare-copies](decisions/spare-copies.md) | A worker keeps its fourth and fifth sources, since the tail needs them |

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
@@ -27,10 +28,15 @@ func (k Keeper) Survey(s *spoollink.Survey, done func(spoollink.Holdings)) {
 			done(spoollink.Holdings{})
 			return
 		}
-		f.silence, f.firstSurveyBy = silence{}, time.Time{}
+		f.silence, f.firstSurveyBy, f.toldOfWait = silence{}, time.Time{}, false
 		f.spool.Need(s.Needs)
+		f.spool.Lead(s.Leads)
+		if f.rivalled, f.knowsRivals = s.Rivalled, true; f.cfg.Backlog != nil {
+			f.cfg.Backlog(s.Backlog)
+		}
 		held := spoollink.Holdings{Capacity: f.spool.Capacity(), Room: f.spool.Room(), Memory: f.cfg.Spool.Memory, Lanes: make([]spoollink.Holding, len(s.Late))}
 		clear(f.sweptBelow)
+		f.reviewLone()
 		for i, id := range s.Late {
 			f.sweptBelow.Set(id, s.SweptBelow[i])
 			held.Lanes[i] = k.holding(id)
@@ -73,7 +79,7 @@ func (k Keeper) holding(id lane.ID) spoollink.Holding {
 		}
 		for _, s := range w.owners {
 			if s.isSweptFor() {
-				h.Owners = append(h.Owners, s.next)
+				h.Owners, s.hole.surveyed = append(h.Owners, s.next), true
 			}
 		}
 	}
@@ -122,9 +128,15 @@ func (k Keeper) Refill(s *spoollink.Step, done func(kept bool)) {
 // OnLoss implements spoollink.Keeper.
 func (k Keeper) OnLoss(lost func()) { k.f.onLoss.Store(&lost) }
 
-func (f *Feed) tellLoss() {
-	if lost := f.onLoss.Load(); lost != nil {
-		(*lost)()
+// OnWait implements spoollink.Keeper.
+func (k Keeper) OnWait(waits func()) { k.f.onWait.Store(&waits) }
+
+// hook is a function that may be set from any loop.
+type hook struct{ atomic.Pointer[func()] }
+
+func (h *hook) call() {
+	if f := h.Load(); f != nil {
+		(*f)()
 	}
 }
 

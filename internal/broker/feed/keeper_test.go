@@ -8,8 +8,10 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/link/spoollink"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 	"github.com/tallyway/tallylog/internal/storage/spool"
@@ -19,7 +21,7 @@ var firstLane = lane.ID{Topic: identitytest.TopicID}
 
 // survey says that a group needs the first lane from an offset on.
 func (r *rig) survey(from uint64) (held spoollink.Holdings) {
-	s := &spoollink.Survey{Stamp: r.feed.stamp, Needs: lane.Table[uint64]{firstLane.Topic: {from}}, Late: []lane.ID{firstLane}, SweptBelow: []uint64{r.sweptBelow}}
+	s := &spoollink.Survey{Stamp: r.feed.stamp, Needs: lane.Table[uint64]{firstLane.Topic: {from}}, Late: []lane.ID{firstLane}, SweptBelow: []uint64{r.sweptBelow}, Rivalled: r.rivalled}
 	r.feed.Keeper().Survey(s, func(h spoollink.Holdings) { held = h })
 	r.RunFor(ms)
 	return held
@@ -100,9 +102,12 @@ func TestARecoveryEmptiesTheSpoolAndNoSiblingOfAnotherHistoryIsAnswered(t *testi
 	}
 }
 
+// fewLanes leaves no owner to read for itself, since each lane is over a tenth of a bundle.
+func fewLanes(c *wire.Cluster) { c.Topics[0].Lanes = loneParts - 1 }
+
 func TestAnOwnerWaitsForWhatTheSweepHasPromisedButNotForEver(t *testing.T) {
 	const end = 2 * farEvents
-	r := newRig(t, Config{})
+	r := newRig(t, Config{}, fewLanes)
 	r.append(100, make([]uint32, end)...)
 	r.RunFor(2 * cacheAge)
 	r.sweptBelow = end
@@ -132,7 +137,7 @@ func TestAnOwnerNearItsLanesEndDoesNotWaitForTheSweep(t *testing.T) {
 }
 
 func TestAnOwnerThatIsFarBehindWaitsForTheFirstSurveyButNotForEver(t *testing.T) {
-	r := newRig(t, Config{CacheBytes: 1})
+	r := newRig(t, Config{CacheBytes: 1}, fewLanes)
 	r.append(100, make([]uint32, 2*farEvents)...)
 	p := r.worker()
 	if p.subscribe(plenty, 0); r.reads > 0 {
@@ -181,5 +186,83 @@ func TestASpoolsFilesGiveWayThoughNoSurveyComes(t *testing.T) {
 	r.RunFor(2 * time.Second)
 	if _, after := r.feed.spool.Bytes(); before == 0 || after > 0 {
 		t.Errorf("the files had %d bytes, and have %d on a disk with no room", before, after)
+	}
+}
+
+// twoBacklogs has a worker's first two lanes far behind and in no spool, in a topic of so many lanes. It returns their survey.
+func twoBacklogs(t *testing.T, lanes uint32) (*rig, *peer, func() (told int)) {
+	r := newRig(t, Config{}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
+	r.append(100, slices.Repeat([]uint32{0, 1}, 4*farEvents)...)
+	p := r.worker()
+	r.RunFor(2 * cacheAge)
+	r.readTime = 10 * ms
+	survey := func() (told int) {
+		s := &spoollink.Survey{
+			Stamp: r.feed.stamp, Needs: lane.Table[uint64]{firstLane.Topic: {0, 0}}, Late: []lane.ID{payments(0), payments(1)}, SweptBelow: []uint64{4 * farEvents, 4 * farEvents},
+		}
+		r.feed.Keeper().Survey(s, func(h spoollink.Holdings) { told = len(h.Lanes[0].Owners) + len(h.Lanes[1].Owners) })
+		r.RunFor(ms)
+		return told
+	}
+	survey()
+	return r, p, survey
+}
+
+func TestOwnersThatHaveJustComeReadAtOnceAndAreSweptForOnlyIfTheyAreMany(t *testing.T) {
+	for lanes, swept := range map[uint32]int{3 * loneParts: 0, 2 * loneParts: 2} {
+		r, p, survey := twoBacklogs(t, lanes)
+		p.subscribe(plenty, 0, 1)
+		if r.RunFor(50 * ms); p.lanesSent() != 2 {
+			t.Errorf("of %d lanes, %d were sent at once", lanes, p.lanesSent())
+		}
+		told := survey()
+		r.RunFor(50 * ms)
+		reads := r.reads
+		if r.RunFor(50 * ms); told != swept || (r.reads == reads) != (swept > 0) {
+			t.Errorf("of %d lanes, the sweep was told of %d, and %d more reads followed", lanes, told, r.reads-reads)
+		}
+	}
+}
+
+func TestAnOwnerWaitsForTheSweepInItsSecondBacklogAsInItsFirst(t *testing.T) {
+	const end = 2 * farEvents
+	r := newRig(t, Config{CacheBytes: 1, Spool: spool.Config{Memory: 1 << 20}}, fewLanes)
+	p := r.worker()
+	p.subscribe(plenty, 0)
+	r.log.Executed = func(_ *control.Decided, o *state.Outcome) {
+		for _, run := range o.Runs() {
+			r.truth[run.Lane] = append(r.truth[run.Lane], run.Entries...)
+		}
+		b := BlockOf(r.log.Signed(0, o))
+		for i := range b.Runs {
+			g := GrowthOf(&b.Runs[i])
+			b.Unread = append(b.Unread, Growth{Lane: g.Lane, From: g.From, To: g.To})
+		}
+		b.Runs = nil
+		r.feed.Publish(b)
+	}
+	for backlog := range 2 {
+		r.sweptBelow += end
+		r.survey(0)
+		r.append(100, make([]uint32, end)...)
+		if r.RunFor(time.Second); r.reads > 0 {
+			t.Fatalf("in backlog %d, it read %d events from their bundles", backlog, r.reads)
+		}
+		r.refill(r.step(backlog*end, (backlog+1)*end))
+		if r.RunFor(2 * sweepPatience); p.lastPart().GetEnd() != r.sweptBelow {
+			t.Fatalf("it was sent up to %d", p.lastPart().GetEnd())
+		}
+	}
+}
+
+func TestTheSweepIsToldOnceOfOwnersThatWaitBeforeASurveyHasShownThem(t *testing.T) {
+	r, p, survey := twoBacklogs(t, loneParts-1)
+	told := 0
+	r.feed.Keeper().OnWait(func() { told++ })
+	p.subscribe(plenty, 0, 1)
+	r.RunFor(time.Second)
+	survey()
+	if r.RunFor(time.Second / 2); told != 1 || r.reads > 0 {
+		t.Errorf("it was told %d times, and the owner read %d events itself", told, r.reads)
 	}
 }

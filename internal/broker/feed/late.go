@@ -1,10 +1,12 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/link/homelink"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/storage/spool"
 )
@@ -18,6 +20,8 @@ const (
 	sweepRound = 100 * time.Millisecond
 	// A sweep whose steps are sweepPause apart only trickles, so what it brings does not renew that patience.
 	sweepPause = 500 * time.Millisecond
+	// The sweep reads a bundle whole, and so gains on owners' own reads, only for over one part in loneParts of it.
+	loneParts = 10
 )
 
 // hole is where a subscription's events are in no spool.
@@ -27,6 +31,8 @@ type hole struct {
 	// awaited is set while its owner waits for the sweep, which gets ten times as much from the disks as its own reads would.
 	awaited bool
 	since   time.Time // when it last had events from a spool, or began to wait
+	// lone is set while its owner fills it by itself, and surveyed once the sweep has been told of the owner.
+	lone, surveyed bool
 }
 
 // readSpooled looks for the next events in this feed's spool and then in its siblings'. These reads take no trip,
@@ -49,8 +55,14 @@ func (s *subscription) readSpooled() {
 			s.finishRead(&run, nil)
 			return
 		}
-		s.hole.end = p.Next
+		if s.hole.end = p.Next; !s.hole.surveyed && s.expectsSweep() {
+			s.goAlone()
+		}
 		if s.hole.awaited = s.expectsSweep() && s.readAt.Sub(s.hole.since) < sweepPatience; s.hole.awaited {
+			if !s.hole.surveyed && !f.toldOfWait {
+				f.toldOfWait = true
+				f.onWait.call()
+			}
 			s.finishRead(nil, nil)
 			return
 		}
@@ -72,9 +84,37 @@ func (s *subscription) readSpooled() {
 	})
 }
 
+// goAlone has an owner that has just come read for itself, unless many do. It then starts at once, and takes its own
+// member's turns at the disks. And nothing is fetched ahead of it, which would be wasted if it only tries this source.
+func (s *subscription) goAlone() {
+	if f := s.consumer.feed; f.hasLoneRoom(s.lane.Topic) {
+		s.hole.lone, f.lone = true, append(f.lone, s)
+	}
+}
+
+func (f *Feed) hasLoneRoom(topic wire.TopicID) bool {
+	cluster := f.cfg.Trust.Cluster()
+	feeds := max(len(cluster.Stores(f.cfg.Notary.Member)), 1)
+	return len(f.lone) < int(cluster.Topic(topic).GetLanes())/(loneParts*feeds)
+}
+
+// reviewLone hands all that read for themselves to the sweep, once they are enough for it.
+func (f *Feed) reviewLone() {
+	f.lone = slices.DeleteFunc(f.lone, func(s *subscription) bool {
+		s.hole.lone = s.hole.lone && s.behind() && s.next < s.hole.end
+		return !s.hole.lone
+	})
+	if len(f.lone) > 0 && !f.hasLoneRoom(f.lone[0].lane.Topic) {
+		for _, s := range f.lone {
+			s.hole.lone = false
+		}
+		f.lone = nil
+	}
+}
+
 // isSweptFor reports whether the sweep is told of the subscription.
 func (s *subscription) isSweptFor() bool {
-	return s.behind() && s.consumer.feed.spool.Needs(s.lane, s.next) && s.needed()
+	return s.behind() && !s.hole.lone && s.consumer.feed.spool.Needs(s.lane, s.next) && s.needed()
 }
 
 // expectsSweep reports whether the sweep will bring its next event. After a start, that is likely until the first survey tells.
@@ -87,7 +127,7 @@ func (s *subscription) expectsSweep() bool {
 	case !s.hole.awaited && s.next+farEvents >= f.block.Lanes.End(s.lane):
 		return false
 	case f.cfg.Loop.Now().Before(f.firstSurveyBy):
-		return s.needed()
+		return s.needed() && !s.hole.lone
 	}
 	return s.isSweptFor() && s.next < f.sweptBelow.Get(s.lane)
 }
@@ -135,7 +175,7 @@ func (f *Feed) showLate() {
 	m.Show(spoolMemoryGauge, float64(memory))
 	m.Show(spoolDiskGauge, float64(disk))
 	show := func(g *measure.Gauge, t *traffic) {
-		t.measure()
+		t.measure(f.pace.span)
 		m.Show(g, t.rate.Mean)
 	}
 	show(sweptGauge, &late.swept)

@@ -26,9 +26,12 @@ type pace struct {
 	window int64 // the number of the latest block's gapWindow
 	blocks int   // in that window
 
+	surveyedAt time.Time
+	span       time.Duration // between the last two surveys, which come late on a busy machine
+
 	appended, sent traffic
 	live, catchUp  traffic // what allowances covered of sent: new events, and old ones
-	// carried is the most of what was appended that owners were sent in a second, lately or since a group fell behind.
+	// carried is the most of what was appended that owners were lately sent in a second.
 	carried float64
 }
 
@@ -38,11 +41,16 @@ type traffic struct {
 	rate  measure.Average[float64]
 }
 
-func (t *traffic) latest() float64 { return float64(t.bytes) / statusPeriod.Seconds() }
+func (t *traffic) latest(span time.Duration) float64 { return float64(t.bytes) / span.Seconds() }
 
-func (t *traffic) measure() {
-	t.rate.Add(t.latest(), 2)
+func (t *traffic) measure(span time.Duration) {
+	t.rate.Add(t.latest(span), 2)
 	t.bytes = 0
+}
+
+// beginSurvey takes no span for shorter than minRound, since one survey may follow hard on another that was late.
+func (p *pace) beginSurvey(now time.Time) {
+	p.span, p.surveyedAt = max(now.Sub(p.surveyedAt), minRound), now
 }
 
 // turns are the common ones, unless the consumer has asked for a pause.
@@ -77,10 +85,10 @@ func (p *pace) measure(consumers []*consumer, now time.Time) {
 	}
 	p.busy = owners + min(others, maxOthers)
 	p.turns = p.turnsFor(0)
-	p.appended.measure()
-	p.sent.measure()
-	p.live.measure()
-	p.catchUp.measure()
+	p.appended.measure(p.span)
+	p.sent.measure(p.span)
+	p.live.measure(p.span)
+	p.catchUp.measure(p.span)
 }
 
 // A frame costs a packet and a signature check whatever it holds, so deliveries are paced by frames.
@@ -160,14 +168,11 @@ func (f *Feed) reviewLeeway() {
 	for _, a := range f.accounts.Values() {
 		paid.bytes += uint64(a.spent)
 	}
-	p, earned := &f.pace, f.pace.catchUp.latest()
-	if len(f.catchingUp) == 0 {
-		p.carried *= carriedKept
-	}
-	p.carried = max(p.carried, min(p.appended.rate.Mean, p.live.rate.Mean+p.catchUp.rate.Mean))
-	adjustLeeway(&f.leeway, paid.latest(), earned, f.pace.live.rate.Mean)
+	p, earned := &f.pace, f.pace.catchUp.latest(f.pace.span)
+	p.carried = max(p.carried*carriedKept, min(p.appended.rate.Mean, p.live.rate.Mean+p.catchUp.rate.Mean))
+	adjustLeeway(&f.leeway, paid.latest(f.pace.span), earned, f.pace.live.rate.Mean)
 	if f.delayed { // their delay may then be at its bound, and show nothing more
-		f.leeway.GiveWay(paid.latest() + earned)
+		f.leeway.GiveWay(paid.latest(f.pace.span) + earned)
 	} else if f.delay() == 0 {
 		f.leeway.Lift()
 	}

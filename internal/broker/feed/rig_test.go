@@ -36,7 +36,8 @@ type rig struct {
 	machine    *simhost.Machine // the feed's
 	truth      map[lane.ID][]lane.Entry
 	reads      int
-	sweptBelow uint64 // what its surveys say
+	sweptBelow uint64   // what its surveys say
+	rivalled   []string // likewise
 	// fullReads makes ReadLane return as much as it is asked for.
 	fullReads bool
 	readTime  time.Duration // if set, what each read takes

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ type recent[T any] struct {
 	lists map[batch.Ref]T
 	order []arrival // oldest first
 	bytes int
+	// Lists stay past recentFor while all take no more than lasting.
+	lasting int
 }
 
 type arrival struct {
@@ -67,9 +70,20 @@ func (r *recent[T]) forget(refs []batch.Ref) {
 func (r *recent[T]) expire() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for now := r.loop.Now(); len(r.order) > 0 && (r.bytes > r.limit || now.Sub(r.order[0].at) >= recentFor); r.order = r.order[1:] {
+	for now := r.loop.Now(); len(r.order) > 0 && (r.bytes > r.limit || r.bytes > r.lasting && now.Sub(r.order[0].at) >= recentFor); r.order = r.order[1:] {
 		r.bytes -= r.order[0].bytes
 		delete(r.lists, r.order[0].ref)
+	}
+}
+
+// SetBacklog says whether a group's workers are late. They may then turn to this member for lanes that no home here has
+// gathered, which a disk gives only event by event. So bundles stay in memory for longer. It is safe from any loop.
+func (s *Store) SetBacklog(late bool) {
+	r := s.recent
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.lasting = 0; late {
+		r.lasting = int(cmp.Or(s.cfg.BacklogBytes, maxRecentBytes))
 	}
 }
 

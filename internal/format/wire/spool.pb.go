@@ -141,6 +141,8 @@ type SweepSurvey struct {
 	Needs         []*TopicNeeds          `protobuf:"bytes,1,rep,name=needs,proto3" json:"needs,omitempty"`                                     // of the topics that a voted group reads
 	Late          *LaneList              `protobuf:"bytes,2,opt,name=late,proto3" json:"late,omitempty"`                                       // the lanes to answer for
 	SweptBelow    []uint64               `protobuf:"varint,3,rep,packed,name=swept_below,json=sweptBelow,proto3" json:"swept_below,omitempty"` // for each, the offset below which the sweep brings what an owner lacks
+	Rivalled      []string               `protobuf:"bytes,4,rep,name=rivalled,proto3" json:"rivalled,omitempty"`                               // the voted groups whose backlogs must give way to another that is on time
+	Backlog       bool                   `protobuf:"varint,5,opt,name=backlog,proto3" json:"backlog,omitempty"`                                // a group that has workers leads a lane, and is late with it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,10 +198,25 @@ func (x *SweepSurvey) GetSweptBelow() []uint64 {
 	return nil
 }
 
+func (x *SweepSurvey) GetRivalled() []string {
+	if x != nil {
+		return x.Rivalled
+	}
+	return nil
+}
+
+func (x *SweepSurvey) GetBacklog() bool {
+	if x != nil {
+		return x.Backlog
+	}
+	return false
+}
+
 type TopicNeeds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
-	From          []uint64               `protobuf:"varint,2,rep,packed,name=from,proto3" json:"from,omitempty"` // each lane's lowest offset that a group has yet to commit
+	From          []uint64               `protobuf:"varint,2,rep,packed,name=from,proto3" json:"from,omitempty"`   // each lane's lowest offset that a group has yet to commit
+	Leads         []uint64               `protobuf:"varint,3,rep,packed,name=leads,proto3" json:"leads,omitempty"` // and the highest that one with workers has, if that differs anywhere
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +261,13 @@ func (x *TopicNeeds) GetTopic() uint32 {
 func (x *TopicNeeds) GetFrom() []uint64 {
 	if x != nil {
 		return x.From
+	}
+	return nil
+}
+
+func (x *TopicNeeds) GetLeads() []uint64 {
+	if x != nil {
+		return x.Leads
 	}
 	return nil
 }
@@ -417,6 +441,7 @@ type SweepAnswer struct {
 	Step          uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`     // counted from 1 on each connection
 	Failed        bool                   `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"` // most of its events could not be read
 	Lost          bool                   `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`     // the spool has dropped its files, so earlier holdings are no longer true
+	Waits         bool                   `protobuf:"varint,5,opt,name=waits,proto3" json:"waits,omitempty"`   // an owner that no survey has shown waits for the sweep
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +500,13 @@ func (x *SweepAnswer) GetFailed() bool {
 func (x *SweepAnswer) GetLost() bool {
 	if x != nil {
 		return x.Lost
+	}
+	return false
+}
+
+func (x *SweepAnswer) GetWaits() bool {
+	if x != nil {
+		return x.Waits
 	}
 	return false
 }
@@ -981,16 +1013,19 @@ const file_spool_proto_rawDesc = "" +
 	"SweepOrder\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.tallylog.HistoryStampR\x05stamp\x12-\n" +
 	"\x06survey\x18\x02 \x01(\v2\x15.tallylog.SweepSurveyR\x06survey\x12'\n" +
-	"\x04step\x18\x03 \x01(\v2\x13.tallylog.SweepStepR\x04step\"\x82\x01\n" +
+	"\x04step\x18\x03 \x01(\v2\x13.tallylog.SweepStepR\x04step\"\xb8\x01\n" +
 	"\vSweepSurvey\x12*\n" +
 	"\x05needs\x18\x01 \x03(\v2\x14.tallylog.TopicNeedsR\x05needs\x12&\n" +
 	"\x04late\x18\x02 \x01(\v2\x12.tallylog.LaneListR\x04late\x12\x1f\n" +
 	"\vswept_below\x18\x03 \x03(\x04R\n" +
-	"sweptBelow\"6\n" +
+	"sweptBelow\x12\x1a\n" +
+	"\brivalled\x18\x04 \x03(\tR\brivalled\x12\x18\n" +
+	"\abacklog\x18\x05 \x01(\bR\abacklog\"L\n" +
 	"\n" +
 	"TopicNeeds\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
-	"\x04from\x18\x02 \x03(\x04R\x04from\"\xa0\x01\n" +
+	"\x04from\x18\x02 \x03(\x04R\x04from\x12\x14\n" +
+	"\x05leads\x18\x03 \x03(\x04R\x05leads\"\xa0\x01\n" +
 	"\tSweepStep\x12&\n" +
 	"\x04runs\x18\x01 \x03(\v2\x12.tallylog.SweptRunR\x04runs\x12'\n" +
 	"\x04rows\x18\x02 \x01(\v2\x13.tallylog.EventRowsR\x04rows\x12\x12\n" +
@@ -1003,12 +1038,13 @@ const file_spool_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\rR\x04rows\x12\x16\n" +
 	"\x06before\x18\x05 \x01(\fR\x06before\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\fR\x05after\"\x82\x01\n" +
+	"\x05after\x18\x06 \x01(\fR\x05after\"\x98\x01\n" +
 	"\vSweepAnswer\x123\n" +
 	"\bholdings\x18\x01 \x01(\v2\x17.tallylog.SpoolHoldingsR\bholdings\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x12\n" +
-	"\x04lost\x18\x04 \x01(\bR\x04lost\"\x84\x01\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x14\n" +
+	"\x05waits\x18\x05 \x01(\bR\x05waits\"\x84\x01\n" +
 	"\rSpoolHoldings\x12+\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x15.tallylog.LaneHoldingR\x05lanes\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x03R\bcapacity\x12\x12\n" +

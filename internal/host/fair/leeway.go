@@ -10,16 +10,12 @@ import (
 // New events may take one part in slowerParts longer than usual, and slowerBy more.
 const slowerParts, slowerBy = 8, 2 * time.Millisecond
 
-// They are strained at twice the usual, and strainedBy more.
-const strainedBy = 50 * time.Millisecond
-
 // Leeway is how fast history may be moved. No setting knows what the disks, links and processors have spare.
 // So it starts slowly, and goes faster for as long as new events take hardly longer than they did without it.
 type Leeway struct {
-	Rate     float64                        // bytes a second
-	Pressed  bool                           // new events were twice as much slower as they may be
-	Strained bool                           // they were slower than even a group that is catching up may make them
-	usual    measure.Average[time.Duration] // the delay of new events, where history has no part in it
+	Rate    float64                        // bytes a second
+	Pressed bool                           // new events were twice as much slower as they may be
+	usual   measure.Average[time.Duration] // the delay of new events, where history has no part in it
 
 	delays time.Duration // summed since the last adjustment
 	notes  int
@@ -43,7 +39,7 @@ func (l *Leeway) Adjust(used, least float64, heavy bool) {
 		l.usual.Add(delay, 1)
 	}
 	allowed := l.usual.Mean + l.usual.Mean/slowerParts + slowerBy
-	l.Pressed, l.Strained = delay > 2*allowed-l.usual.Mean, delay > 2*l.usual.Mean+strainedBy
+	l.Pressed = delay > 2*allowed-l.usual.Mean
 	switch atLeast := used <= 1.25*least; {
 	case atLeast && heavy && delay > l.usual.Mean:
 		l.usual.Add(min(delay, 2*allowed), 64) // or the delay that a backlog causes would let it go faster still
@@ -61,7 +57,7 @@ func (l *Leeway) Adjust(used, least float64, heavy bool) {
 func (l *Leeway) GiveWay(used float64) { l.Rate = min(l.Rate, used*0.75) }
 
 // Lift is for a time in which there are no new events to delay.
-func (l *Leeway) Lift() { l.Rate, l.Pressed, l.Strained = math.Inf(1), false, false }
+func (l *Leeway) Lift() { l.Rate, l.Pressed = math.Inf(1), false }
 
 const (
 	pacePeriod = 250 * time.Millisecond

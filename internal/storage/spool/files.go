@@ -44,6 +44,7 @@ type file struct {
 	size, live int64
 	used       time.Time // when a chunk was last added, read or dropped
 	writing    bool
+	passed     bool // no leading group needs any of it
 }
 
 // fitDisk leaves half of the disk's room, so the files are gone by the time that anything else lacks some.
@@ -110,12 +111,14 @@ func (s *Spool) mayAddFile(last *file) bool {
 }
 
 // loseIdlestFile makes room for what owners need next. A group that has stopped, or a few lanes, would otherwise keep every file.
-func (s *Spool) loseIdlestFile() bool {
+func (s *Spool) loseIdlestFile() bool { return s.loseIdlest(func(*file) bool { return true }) }
+
+func (s *Spool) loseIdlest(among func(*file) bool) bool {
 	var idlest *file
 	var of *topic
 	for _, t := range s.topics {
 		for _, f := range t.files {
-			if !f.writing && (idlest == nil || f.used.Before(idlest.used)) {
+			if !f.writing && among(f) && (idlest == nil || f.used.Before(idlest.used)) {
 				idlest, of = f, t
 			}
 		}
@@ -125,6 +128,18 @@ func (s *Spool) loseIdlestFile() bool {
 		s.closeEmpty(of)
 	}
 	return idlest != nil
+}
+
+// findPassed looks at no chunk while over half of the room is left.
+func (s *Spool) findPassed() {
+	short := 2*s.Room() < s.Capacity()
+	s.anyPassed = false
+	for _, t := range s.topics {
+		for _, f := range t.files {
+			f.passed = short && !f.writing && !slices.ContainsFunc(f.chunks, func(c *chunk) bool { return c.shelf != nil && c.To > c.shelf.lead })
+			s.anyPassed = s.anyPassed || f.passed
+		}
+	}
 }
 
 // loseFiles follows any damage. The sweep would otherwise hear of one chunk in each lane at a time.
@@ -205,7 +220,7 @@ func (s *Spool) write(t *topic, batch []*chunk, size int64) {
 	for i, c := range batch {
 		parts[i] = c.data
 	}
-	s.writing, f.writing, f.size, s.diskBytes = true, true, f.size+size, s.diskBytes+size
+	s.writing, f.writing, f.passed, f.size, s.diskBytes = true, true, false, f.size+size, s.diskBytes+size
 	var err error
 	s.cfg.Loop.Go(func() {
 		rest := buffer

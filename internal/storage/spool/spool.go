@@ -61,6 +61,7 @@ type Spool struct {
 
 	diskBytes, diskLimit int64
 	files, closing       int    // the first counts the second too
+	anyPassed            bool   // of the files, at the last Lead
 	buffer               []byte // for the write that is under way
 	writing              bool
 	warned               time.Time
@@ -100,6 +101,7 @@ type shelf struct {
 	lane   lane.ID
 	shed   uint64
 	needed uint64   // the lowest offset that a group has yet to commit
+	lead   uint64   // the highest that one with workers has
 	chunks []*chunk // in order, perhaps with holes between them
 	held   lane.Ranges
 }
@@ -146,6 +148,16 @@ func (s *Spool) Need(needs lane.Table[uint64]) {
 		return len(t.lanes) == 0
 	})
 	s.Fit()
+}
+
+// Lead follows Need, with each lane's highest offset that a group with workers has yet to commit. Files below that give way to Offer.
+func (s *Spool) Lead(leads lane.Table[uint64]) {
+	for _, t := range s.topics {
+		for _, sh := range t.lanes {
+			sh.lead = leads.Get(sh.lane)
+		}
+	}
+	s.findPassed()
 }
 
 // Fit sizes the files to the disk's room. Since they count as free, it must run about once a second.
@@ -224,16 +236,24 @@ func (s *Spool) Capacity() int64 { return s.mark(spillAt) + s.diskLimit }
 // Room returns what is left of that.
 func (s *Spool) Room() int64 { return max(s.Capacity()-s.memory-s.diskBytes, 0) }
 
-// HasSpare reports whether Offer has room.
-func (s *Spool) HasSpare() bool { return Spare(s.Room(), s.Capacity()) }
+// Takes reports whether Offer has a need of an event, and room for it.
+func (s *Spool) Takes(id lane.ID, offset uint64) bool {
+	return s.Needs(id, offset) && (s.hasSpare() || s.anyPassed && offset >= s.shelfOf(id).lead)
+}
+
+func (s *Spool) hasSpare() bool { return Spare(s.Room(), s.Capacity()) }
 
 // Spare reports whether spools take new events. Those lie furthest ahead of an owner that is behind,
 // so they leave a quarter of the capacity for the events that it needs next.
 func Spare(room, capacity int64) bool { return 4*room > capacity }
 
 // Offer copies the needed events of a run that the caller has at hand, if there is room to spare.
+// It makes room for those that the leading group needs, or one that has stopped would keep the spool from all others.
 func (s *Spool) Offer(run *lane.Run) {
-	if s.HasSpare() && s.memory < s.cfg.Memory {
+	for !s.hasSpare() && s.Takes(run.Lane, run.Range().To-1) {
+		s.anyPassed = s.loseIdlest(func(f *file) bool { return f.passed })
+	}
+	if s.hasSpare() && s.memory < s.cfg.Memory {
 		s.put(run, false)
 	}
 }

@@ -243,7 +243,7 @@ func TestOffersLeaveRoomForTheEventsThatAnOwnerNeedsNext(t *testing.T) {
 		r.RunFor(time.Millisecond)
 		r.Put(r.run(id, offset, offset+1, size))
 	}
-	if events := r.drain(1, 1<<20); events < 700 || events > 850 || r.HasSpare() {
+	if events := r.drain(1, 1<<20); events < 700 || events > 850 || r.hasSpare() {
 		t.Errorf("%d events are kept", events)
 	}
 }
@@ -324,4 +324,29 @@ func FuzzRecords(f *testing.F) {
 			t.Error("the events are not those of the records")
 		}
 	})
+}
+
+func TestWhatOnlyAStoppedGroupNeedsGivesWayToTheLeadingGroupsNewEvents(t *testing.T) {
+	for _, topic := range []wire.TopicID{1, 2} {
+		r, size := newRig(t, 1), func() int { return 10_000 }
+		offer := func(id lane.ID, from, to uint64) {
+			for offset := from; offset < to; offset++ {
+				r.Offer(r.run(id, offset, offset+1, size))
+				r.RunFor(time.Millisecond)
+			}
+		}
+		stopped, live := lane.ID{Topic: 1}, lane.ID{Topic: topic, Number: 1}
+		offer(stopped, 0, 1000)
+		r.Need(r.needs)
+		r.Lead(lane.Table[uint64]{1: {math.MaxUint64, 0}, 2: {0, 0}})
+		if r.Takes(stopped, 1000) || !r.Takes(live, 0) {
+			t.Errorf("a full spool takes the stopped group's events: %v, and the other's: %v", r.Takes(stopped, 1000), r.Takes(live, 0))
+		}
+		if offer(live, 0, 400); !slices.Equal(r.Held(live), lane.Ranges{{To: 400}}) {
+			t.Errorf("of the leading group's 400 events in topic %d, it has %v", topic, r.Held(live))
+		}
+		if offer(live, 400, 1000); r.Held(live).Next(0) != 0 || r.Takes(live, 1000) {
+			t.Errorf("with nothing else to give way, it has %v", r.Held(live))
+		}
+	}
 }

@@ -33,7 +33,10 @@ func TestOrdersAndAnswersComeAsTheyWereSent(t *testing.T) {
 	if step, stepErr := StepIn(order); err != nil || stepErr != nil || !reflect.DeepEqual(step, someStep()) {
 		t.Errorf("the step came as %+v: %v, %v", step, err, stepErr)
 	}
-	sent := &Survey{Stamp{1, 2}, lane.Table[uint64]{1: {0, 5}, 3: {9}}, []lane.ID{{Topic: 1, Number: 1}}, []uint64{7}}
+	sent := &Survey{
+		Stamp: Stamp{1, 2}, Needs: lane.Table[uint64]{1: {0, 5}, 3: {9}}, Leads: lane.Table[uint64]{1: {4, 5}, 3: {9}},
+		Late: []lane.ID{{Topic: 1, Number: 1}}, SweptBelow: []uint64{7}, Rivalled: []string{"audit"}, Backlog: true,
+	}
 	if survey, err := SurveyIn(sent.Order()); err != nil || !reflect.DeepEqual(survey, sent) {
 		t.Errorf("the survey came as %+v: %v", survey, err)
 	}

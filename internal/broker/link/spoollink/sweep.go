@@ -20,6 +20,8 @@ type Keeper interface {
 	Refill(s *Step, done func(kept bool))
 	// OnLoss has it call lost, in place of any earlier function, whenever damage has emptied its spool's files.
 	OnLoss(lost func())
+	// OnWait is like that, for when an owner begins to wait for the sweep and no survey has shown it. It is called once between two surveys.
+	OnWait(waits func())
 }
 
 // Survey is immutable.
@@ -27,9 +29,15 @@ type Survey struct {
 	Stamp
 	// Needs has each lane's lowest offset that a group has yet to commit, for the topics that groups read.
 	Needs lane.Table[uint64]
+	// Leads has, for the same lanes, the highest that a group with workers has yet to commit, or else math.MaxUint64.
+	Leads lane.Table[uint64]
 	Late  []lane.ID
 	// SweptBelow has an offset for each late lane. The sweep brings whatever an owner lacks below it, so that need read nothing itself.
 	SweptBelow []uint64
+	// Rivalled has the voted groups whose backlogs must give way to another that is on time.
+	Rivalled []string
+	// Backlog says that a group with workers leads a late lane, and is itself late with it.
+	Backlog bool
 }
 
 // Holdings answers a Survey.
@@ -54,16 +62,22 @@ type Step struct {
 
 // Order encodes the survey.
 func (s *Survey) Order() *wire.SweepOrder {
-	m := &wire.SweepSurvey{Late: lane.List(s.Late), SweptBelow: s.SweptBelow}
+	m := &wire.SweepSurvey{Late: lane.List(s.Late), SweptBelow: s.SweptBelow, Rivalled: s.Rivalled, Backlog: s.Backlog}
 	for _, topic := range slices.Sorted(maps.Keys(s.Needs)) {
-		m.Needs = append(m.Needs, &wire.TopicNeeds{Topic: uint32(topic), From: s.Needs[topic]})
+		needs := &wire.TopicNeeds{Topic: uint32(topic), From: s.Needs[topic]}
+		if m.Needs = append(m.Needs, needs); !slices.Equal(s.Leads[topic], needs.From) {
+			needs.Leads = s.Leads[topic]
+		}
 	}
 	return &wire.SweepOrder{Stamp: s.message(), Survey: m}
 }
 
 // SurveyIn undoes Order.
 func SurveyIn(m *wire.SweepOrder) (*Survey, error) {
-	s := &Survey{Stamp: stampIn(m.Stamp), Needs: lane.Table[uint64]{}, Late: lane.Listed(m.Survey.GetLate()), SweptBelow: m.Survey.GetSweptBelow()}
+	s := &Survey{
+		Stamp: stampIn(m.Stamp), Needs: lane.Table[uint64]{}, Leads: lane.Table[uint64]{}, Late: lane.Listed(m.Survey.GetLate()),
+		SweptBelow: m.Survey.GetSweptBelow(), Rivalled: m.Survey.GetRivalled(), Backlog: m.Survey.GetBacklog(),
+	}
 	if len(s.SweptBelow) != len(s.Late) {
 		return nil, ErrMalformed
 	}
@@ -71,7 +85,10 @@ func SurveyIn(m *wire.SweepOrder) (*Survey, error) {
 		if len(needs.From) > identity.MaxLanes {
 			return nil, ErrMalformed
 		}
-		s.Needs[wire.TopicID(needs.Topic)] = needs.From
+		topic := wire.TopicID(needs.Topic)
+		if s.Needs[topic], s.Leads[topic] = needs.From, needs.Leads; len(needs.Leads) == 0 {
+			s.Leads[topic] = needs.From
+		}
 	}
 	return s, nil
 }

@@ -10,6 +10,7 @@ import (
 func (h *Home) openSweep(conn transport.Conn) transport.Handler {
 	var steps uint64
 	h.feed.Keeper().OnLoss(func() { transport.Send(conn, &wire.SweepAnswer{Lost: true}) })
+	h.feed.Keeper().OnWait(func() { transport.Send(conn, &wire.SweepAnswer{Waits: true}) })
 	return transport.Handler{Receive: func(f transport.Frame) (func(), error) {
 		order := &wire.SweepOrder{}
 		if err := wire.Decode(f.Head, order); err != nil {

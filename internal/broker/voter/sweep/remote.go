@@ -16,12 +16,12 @@ const patience = 3 * time.Second
 
 // remote is a home, as a spoollink.Keeper. It belongs to the sweep's loop.
 type remote struct {
-	loop    loop.Loop
-	conn    transport.Conn // nil once it has closed
-	surveys []asked        // oldest first
-	steps   map[uint64]func(kept bool)
-	sent    uint64
-	lost    func()
+	loop        loop.Loop
+	conn        transport.Conn // nil once it has closed
+	surveys     []asked        // oldest first
+	steps       map[uint64]func(kept bool)
+	sent        uint64
+	lost, waits func()
 }
 
 type asked struct {
@@ -42,7 +42,7 @@ func (s *Sweep) accept(conn transport.Conn) transport.Handler {
 		},
 		Closed: func(error) {
 			s.keepers = slices.DeleteFunc(s.keepers, func(other *keeper) bool { return other == k })
-			s.forgetSent()
+			s.startOver()
 			r.closed()
 		},
 	}
@@ -69,9 +69,13 @@ func (r *remote) Refill(s *spoollink.Step, done func(kept bool)) {
 
 func (r *remote) OnLoss(lost func()) { r.lost = lost }
 
+func (r *remote) OnWait(waits func()) { r.waits = waits }
+
 func (r *remote) answered(m *wire.SweepAnswer, held spoollink.Holdings) {
 	if m.Lost {
 		r.lost()
+	} else if m.Waits {
+		r.waits()
 	} else if m.Holdings != nil && len(r.surveys) > 0 {
 		r.surveys[0].done(held)
 		r.surveys = slices.Delete(r.surveys, 0, 1)

@@ -103,10 +103,11 @@ func (s *Sweep) add(one spoollink.Keeper) *keeper {
 	k := &keeper{Keeper: one}
 	s.keepers = append(s.keepers, k)
 	k.OnLoss(func() { s.cfg.Loop.Post(s.startOver) })
+	k.OnWait(func() { s.cfg.Loop.Post(func() { s.again.Within(s.leastRest()) }) })
 	return k
 }
 
-// startOver follows a spool's loss. A passage that went on without the lost lanes would leave its bundles to be read again for them.
+// startOver follows a spool's loss, or a keeper's. A passage that went on without the lost lanes would leave its bundles to be read again for them.
 func (s *Sweep) startOver() {
 	s.outdated = s.surveys
 	s.forgetSent()
@@ -183,7 +184,7 @@ func (s *Sweep) adopt(v *survey) {
 		s.rate = max(s.rate*max(1-passed, 0)+paceGain*v.taken(s.known, s.eventBytes)/max(passed, 1), leastRate)
 	}
 	if s.resting && v.starves() {
-		s.rest = max(s.rest/4, leastRest+time.Duration(len(v.Late))*restPerLane)
+		s.rest = max(s.rest/4, s.leastRest())
 	} else if s.resting {
 		s.rest = min(s.rest*5/4, longestRest)
 	}
@@ -196,6 +197,13 @@ func (s *Sweep) adopt(v *survey) {
 		s.cfg.Keep(nil)
 	}
 	s.advance()
+}
+
+func (s *Sweep) leastRest() time.Duration {
+	if s.known == nil {
+		return settleFor
+	}
+	return leastRest + time.Duration(len(s.known.Late))*restPerLane
 }
 
 func (s *Sweep) noteSent(id lane.ID, r lane.Range) {
@@ -260,7 +268,9 @@ func (s *Sweep) step(p *passage) {
 	var stretches []payloads.Stretch
 	var err error
 	s.onDisk(func() { stretches, err = p.Next(int(max(bytes, 1))) }, func() {
-		if err != nil || len(stretches) == 0 {
+		if p.survey <= s.outdated { // or what it deals to a keeper that has gone would count as held
+			return
+		} else if err != nil || len(stretches) == 0 {
 			s.pass(p.ranges)
 			return
 		}

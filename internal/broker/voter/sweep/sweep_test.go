@@ -36,6 +36,8 @@ func (k emptyKeeper) Refill(s *spoollink.Step, done func(bool)) {
 
 func (emptyKeeper) OnLoss(func()) {}
 
+func (emptyKeeper) OnWait(func()) {}
+
 // lateSweep has surveyed a group that has committed nothing of a lane, whose events are in the voter's own folder. It returns their number.
 func lateSweep(t *testing.T, blocks, eventBytes int, own spoollink.Keeper, homes int) (*simhost.World, int) {
 	keys, folder := identitytest.New(4, 1).Cheap(), simhost.NewDisk(1).Mount()
@@ -57,7 +59,7 @@ func lateSweep(t *testing.T, blocks, eventBytes int, own spoollink.Keeper, homes
 	for range homes {
 		s.add(own)
 	}
-	s.serving, s.views, s.commits = true, []*state.LaneView{script.Blocks[blocks-1].Lanes}, []group.Commits{{Topic: 1, From: []uint64{0}}}
+	s.serving, s.views, s.commits = true, []*state.LaneView{script.Blocks[blocks-1].Lanes}, []group.Commits{{Topic: 1, From: []uint64{0}, Idle: true}}
 	s.survey()
 	return world, len(script.Events[0])
 }
@@ -95,5 +97,59 @@ func TestWhatASpoolLosesIsSweptAgainAtOnce(t *testing.T) {
 		}
 		events = 0
 		k.lost()
+	}
+}
+
+// goingKeeper goes as it is sent its first step, and loses whatever it is sent until the next survey.
+type goingKeeper struct {
+	losingKeeper
+	gone, back bool
+}
+
+func (k *goingKeeper) Survey(s *spoollink.Survey, done func(spoollink.Holdings)) {
+	k.back = k.gone
+	k.emptyKeeper.Survey(s, done)
+}
+
+func TestAStepThatWasBeingReadWhenItsKeeperWentIsSweptAgainAtOnce(t *testing.T) {
+	events, k := 0, &goingKeeper{}
+	k.refilled = func(s *spoollink.Step) {
+		if k.back {
+			events += len(s.Stretches[0].Rows)
+		} else if !k.gone {
+			k.gone = true
+			k.lost()
+		}
+	}
+	world, late := lateSweep(t, 12, 500_000, k, 0)
+	if world.RunFor(time.Second); events != late {
+		t.Errorf("%d of %d events were swept", events, late)
+	}
+}
+
+type waitingKeeper struct {
+	emptyKeeper
+	waits   func()
+	surveys int
+}
+
+func (k *waitingKeeper) OnWait(waits func()) { k.waits = waits }
+
+func (k *waitingKeeper) Survey(s *spoollink.Survey, done func(spoollink.Holdings)) {
+	k.surveys++
+	k.emptyKeeper.Survey(s, done)
+}
+
+func TestAnOwnerThatBeginsToWaitIsSurveyedSoonButNoOftenerThanTheLeastRest(t *testing.T) {
+	k := &waitingKeeper{emptyKeeper: emptyKeeper{func(*spoollink.Step) {}}}
+	world, _ := lateSweep(t, 4, 1000, k, 0)
+	world.RunFor(time.Second)
+	k.surveys = 0
+	for range 100 {
+		k.waits()
+		world.RunFor(leastRest / 10)
+	}
+	if k.surveys < 5 || k.surveys > 10 {
+		t.Errorf("%d surveys followed", k.surveys)
 	}
 }
