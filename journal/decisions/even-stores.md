@@ -53,7 +53,7 @@ These single runs had a step to a fixed load, with only outward links bound. The
 | Equal, 2,100/s: delivered | 1,983 | 1,938 | 1,759 | 1,937 |
 | One has 55%, 1,700/s: events behind after 20 s | 130, and 1,748 with seed 2 | 3,723 | 4,363 | 147 |
 
-So even homes alone do harm beside a narrow link. Moving workers that were behind took the second row to 1,884. The code of the options that lost is at LOST.
+So even homes alone do harm beside a narrow link. Moving workers that were behind took the second row to 1,884. Commit `6b6905c0` has the wait as a strain.
 
 ## What it costs
 

@@ -39,6 +39,7 @@ type site struct {
 	oneGroup           bool   // or else the second keeps all events until it is run
 	roundTrip          time.Duration
 	pollEvery          time.Duration // at which producers take what is offered, if not the usual
+	uneven             bool          // members' shares differ sixfold, and a lane in sixteen has five times the events
 	prepare            func(*node)   // if set, gets each server and client before it starts
 	// betweenMembers is added to the round trip, so that only a member's own machines are close.
 	betweenMembers time.Duration
@@ -245,8 +246,7 @@ func (l *load) work(g *consumers, n *node, c *client.Client, dawdle time.Duratio
 
 func (l *load) offer() {
 	for l.owed += float64(l.rate) * offerEvery.Seconds(); l.owed >= 1; l.owed-- {
-		o := pick(l.rand, l.outboxes)
-		id := lane.ID{Topic: identitytest.TopicID, Number: l.rand.Uint32N(l.lanes)}
+		o, id := l.draw()
 		o.rows = append(o.rows, lane.Fields{Lane: id, Key: rowID{o.index, len(o.rows)}.key(), Value: l.value})
 		l.offered[o.index] = append(l.offered[o.index], l.Elapsed())
 		l.total++
@@ -257,6 +257,16 @@ func (l *load) offer() {
 		}
 	}
 	l.After(offerEvery, l.offer)
+}
+
+// draw returns the outbox and the lane of the next event.
+func (l *load) draw() (*outbox, lane.ID) {
+	for members := len(l.brokers); ; {
+		o, id := pick(l.rand, l.outboxes), lane.ID{Topic: identitytest.TopicID, Number: l.rand.Uint32N(l.lanes)}
+		if !l.uneven || l.rand.Float64() < math.Pow(6, -float64(o.index%members)/float64(members-1)) && (id.Number%16 == 0 || l.rand.IntN(5) == 0) {
+			return o, id
+		}
+	}
 }
 
 // behind counts the events that some group has yet to handle.
