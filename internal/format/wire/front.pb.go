@@ -929,7 +929,7 @@ type StoreCondition struct {
 	Problems           []*Problem `protobuf:"bytes,30,rep,name=problems,proto3" json:"problems,omitempty"`                                                // by its own word
 	Linking            bool       `protobuf:"varint,41,opt,name=linking,proto3" json:"linking,omitempty"`                                                 // it came into service so lately that its links may yet be coming up
 	CutPercent         uint32     `protobuf:"varint,40,opt,name=cut_percent,json=cutPercent,proto3" json:"cut_percent,omitempty"`                         // by which its share of the member's work is less than a well store's
-	Crowded            bool       `protobuf:"varint,45,opt,name=crowded,proto3" json:"crowded,omitempty"`                                                 // its siblings wait for it, or for half of them
+	Crowded            bool       `protobuf:"varint,45,opt,name=crowded,proto3" json:"crowded,omitempty"`                                                 // its answers come late, or those of half of its member's stores
 	Lateness           uint32     `protobuf:"varint,46,opt,name=lateness,proto3" json:"lateness,omitempty"`                                               // from 100 on, that holds up its member
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -161,6 +161,7 @@ func (rs *relays) tendPlaces() {
 
 // fleeSlowLink moves a stream that keeps coming late, while most come in time. Its member can execute no block without it, and the
 // fault is mostly in one store or one link. Where it is the relay's, a move changes nothing, so each is followed by a longer rest.
+// What a crowded store should have is for its share to say.
 func (rs *relays) fleeSlowLink(r *relayConn, s *stream) {
 	p, now := &s.placed, rs.cfg.Loop.Now()
 	behind := r.trail.behind(now)
