@@ -26,6 +26,7 @@ const (
 	mayBeQuicker reason = "it may be quicker than the slowest source"
 	warned       reason = "the group warned that a lane would stall"
 	cameBack     reason = "a broker that it had left is due another try"
+	movedHome    reason = "its member has a better store for it"
 
 	disconnected reason = "the connection ended"
 	refused      reason = "the broker refused it"
