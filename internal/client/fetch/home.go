@@ -22,6 +22,8 @@ func (s *source) followHome() {
 func (s *source) leave(old transport.Conn) {
 	old.Close()
 	s.awaited, s.transit, s.inflow = 0, sources.Transit{}, inflow{}
+	s.fetcher.forgetStints(s)
+	s.fetcher.loseStandby(s)
 	if f, role := s.fetcher, s.role; s.active() {
 		f.deactivate(s, movedHome)
 		f.activate(s, movedHome)
