@@ -49,6 +49,13 @@ func (s *subscription) earn(g Growth) {
 	a.earned += uint64(float64(cost) * s.gain())
 }
 
+// inherit takes what the subscription before it earned while it stood by, so that its first events are as free as new ones. old may be nil.
+func (s *subscription) inherit(old *subscription) {
+	if s.owner && old != nil && old.from == delivery.PastAnyEnd && old.allowance.grown > 0 {
+		s.allowance.earned, s.allowance.from = old.allowance.earned, old.allowance.from
+	}
+}
+
 // spend returns how much is free of the part that was just sent from first on, in a lane with
 // that end. What is spent on old events no longer covers new ones.
 func (s *subscription) spend(first, cost, end uint64) (free uint64) {

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
 // flooded returns a delayed broker, and a worker whose member is in debt for seconds to come.
@@ -48,6 +49,30 @@ func TestEveryLaneOfAThrottledOwnerAdvancesEachSecondAndGainsAsFastAsEventsArriv
 		if least := 2*perSecond*second - perSecond/2; slices.Min(ends) < least || len(p.deliveries) > 8 {
 			t.Fatalf("after %d s the lanes are at %v, and the last second took %d frames", second, ends, len(p.deliveries))
 		}
+	}
+}
+
+func TestAnOwnerThatStoodByGetsWhatItHasEarnedOnceThoughItsMemberIsInDebt(t *testing.T) {
+	r, p := flooded(t)
+	ask := func(id, from uint64) (parts int) {
+		p.deliveries = nil
+		transport.Send(p.conn, &wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: id, Epoch: 1, From: from, Credit: plenty}}})
+		r.RunFor(5 * ms)
+		for _, down := range p.deliveries {
+			parts += len(down.Parts)
+		}
+		return parts
+	}
+	ask(1, delivery.PastAnyEnd)
+	r.append(100_000, 0, 0)
+	if r.RunFor(100 * ms); slices.ContainsFunc(p.deliveries, func(down *wire.FeedDown) bool { return len(down.Parts)+len(down.Notices) > 0 }) {
+		t.Fatal("it was sent something while it stood by")
+	}
+	if ask(2, 0) == 0 || p.lastPart().End != 2 {
+		t.Fatal("it was not sent the new events")
+	}
+	if ask(3, delivery.PastAnyEnd); ask(4, 0) > 0 {
+		t.Fatal("it was sent them again")
 	}
 }
 

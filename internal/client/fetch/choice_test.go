@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/client/fetch/sources"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -121,14 +120,12 @@ func TestASourceThatIsAheadKeepsItsPlaceWhileOthersOweVerifiedEvents(t *testing.
 			r.brokers[id].lateUntil = r.world.Now().Add(d)
 		}
 	}
-	delay(100*ms, 0, 2, 3, 4)
+	delay(3*time.Second, 0, 4)
 	c.try(c.sources[0], heldUp)
 	c.try(c.sources[4], heldUp)
-	if r.flow(200*ms, 0); len(c.active) != 5 {
+	if r.flow(50*ms, 0); len(c.active) != 5 {
 		t.Fatalf("the sources are %v", c.sourceIDs())
 	}
-	delay(3*time.Second, 0, 4)
-	r.flow(50*ms, 0)
 	delay(3*time.Second, 2, 3)
 	added := c.added()
 	if r.flow(4*time.Second, 1); c.added() > added {
@@ -204,10 +201,6 @@ func TestOnePauseOfABrokerMovesNobody(t *testing.T) {
 	r.flow(80*ms, 0)
 	r.brokers[2].process.Thaw()
 	r.flow(time.Second, 0)
-	if c.mustAvoid(); len(c.active) != 4 {
-		t.Fatalf("just after the pause, the sources are %v", c.sourceIDs())
-	}
-	r.idle(spareStay)
 	c.mustAvoid(0, 4, 5, 6)
 }
 
@@ -224,7 +217,7 @@ func TestTheNearestSourcesAreFoundAndKept(t *testing.T) {
 		r.brokers[id].process.Machine.Latency = latency
 	}
 	r.flow(6*time.Second, 0)
-	r.idle(spareStay - 6*time.Second)
+	r.idle(spellOver - 6*time.Second)
 	r.flow(6*time.Second, 0)
 	c.mustAvoid(0, 3, 4, 5)
 	settled := c.added()
@@ -337,24 +330,6 @@ func TestWorkersComeBackToABrokerThatWasLateForAWhile(t *testing.T) {
 	}
 	if r.idle(150 * time.Second); r.loads()[0] != 15 {
 		t.Fatalf("150 s later, brokers have %v workers", r.loads())
-	}
-}
-
-func TestASoundSourceThatMakesWayStaysForTheNextCommitSoThatNothingIsSentAgain(t *testing.T) {
-	r := newRig(t, setup{})
-	c := r.consume(1, 0)
-	c.vouching[0] = true // so that it does not commit
-	r.flow(100*ms, 0)
-	c.try(c.sources[5], heldUp)
-	c.sources[2].Arrears = sources.MaxArrears
-	newest := c.cursor(0).trackOf(c.sources[5])
-	if r.flow(time.Second, 0); len(c.active) != 4 {
-		t.Fatalf("before the commit, the sources are %v", c.sourceIDs())
-	}
-	c.vouching[0] = false
-	r.flow(100*ms, 0)
-	if c.mustAvoid(2); c.cursor(0).trackOf(c.sources[5]) != newest {
-		t.Fatal("the new source had to go back")
 	}
 }
 

@@ -84,7 +84,7 @@ func (r *voucherRequest) settleForLess(f *Fetcher) {
 		}
 		if stop > 0 {
 			r.cut(n, stop)
-			r.since, r.overdue = f.loop.Now(), false
+			r.since, r.overdue, r.stuck = f.loop.Now(), false, false
 		}
 	}
 	if !oneLane {

@@ -3,7 +3,6 @@ package fetch
 import (
 	"time"
 
-	"github.com/tallyway/tallylog/internal/client/fetch/sources"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
@@ -21,7 +20,7 @@ func (s *source) followHome() {
 // leave ends a connection that another has replaced. The source keeps its standing and its role, and its tracks begin again.
 func (s *source) leave(old transport.Conn) {
 	old.Close()
-	s.awaited, s.transit, s.inflow = 0, sources.Transit{}, inflow{}
+	s.endConnection()
 	if f, role := s.fetcher, s.role; s.active() {
 		f.deactivate(s, movedHome)
 		f.activate(s, movedHome)

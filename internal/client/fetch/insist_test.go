@@ -47,7 +47,7 @@ func TestNoSourceIsDroppedForALoneClaimOnceEveryLiarIsCaught(t *testing.T) {
 	if r.flow(2*time.Second, 0); c.caught() != 2 {
 		t.Fatalf("%d liars were caught", c.caught())
 	}
-	r.idle(2 * spareStay)
+	r.idle(2 * spellOver)
 	for _, b := range r.brokers[2:5] {
 		b.lateUntil = r.world.Now().Add(5 * time.Second)
 	}

@@ -11,14 +11,12 @@ import (
 )
 
 // Brokers lag in spells of a second or so, and a record says little of which one is lagging now. So a consumer whose new
-// events are held up asks the idle brokers to speak once they have that block, and takes only those that do. It then
-// drops whichever source lags at that moment. See journal/decisions/lagging-sources.md.
+// events are held up for longer than its standby mends asks the idle brokers to speak once they have that block. It takes
+// only those that do so at once, which shows that their links have room. See journal/decisions/lagging-sources.md.
 
 const (
 	// startTakes is about how long a home needs for a new subscription, for which it must ask its voter and its siblings.
 	startTakes = 30 * time.Millisecond
-	// A source that is late by less is likelier to be needed again than to be worth a new start.
-	patiencesOfLag = 3
 )
 
 // lag is what the lanes that wait for a known block lack. Until such a wait is stuck, no spare is drawn blindly for it.
@@ -65,7 +63,7 @@ func (c *cursor) awaitedHeight() (height uint64) {
 
 func (s *source) mayCover() bool { return !s.active() && s.usable() && !s.Silent }
 
-// cover adds the brokers that have the block, and asks the others. It reports whether any are needed.
+// cover adds the standby, and then the brokers that have the block, and asks the others. It reports whether any are needed.
 func (l *lag) cover(now time.Time) bool {
 	f := l.fetcher
 	if l.left > 0 {
@@ -74,12 +72,16 @@ func (l *lag) cover(now time.Time) bool {
 	if l.missing == 0 {
 		return false
 	}
-	if !slices.ContainsFunc(f.sources, (*source).mayCover) {
-		f.choice.heldUpAt = now // otherwise only a spare prolongs the spell, or brief waits would keep slow sources from their rivals
-	}
+	f.choice.heldUpAt = now
 	f.reviewIn(l.gap / 2)
 	queued := quorum.Count(f.active, func(s *source) bool { return s.transit.Waited(now) }) // then the link may be about to fill
-	if queued >= f.witnesses() || now.Sub(f.choice.addedAt) < l.gap+startTakes || now.Sub(f.choice.wokeAt) < l.gap/2 {
+	if queued >= f.witnesses() || now.Sub(f.choice.wokeAt) < l.gap/2 {
+		return true
+	}
+	if s := f.idleStandby(); s != nil && f.makeRoomFor(s, now) {
+		f.try(s, stoodBy)
+	}
+	if now.Before(f.nextSpareAt(l.gap)) {
 		return true
 	}
 	free := slices.DeleteFunc(slices.Clone(f.sources), func(s *source) bool { return !s.mayCover() || !s.status.TellsHeight })
@@ -87,63 +89,81 @@ func (l *lag) cover(now time.Time) bool {
 	slices.SortStableFunc(free, byRank)
 	for _, s := range free {
 		switch {
-		case l.missing == 0, s.Arrears > sources.SlowArrears && len(f.active) >= f.cluster().Quorum():
-		case s.height >= l.height:
-			f.try(s, isOnTime)
-			f.choice.heldUpAt, l.missing = now, l.missing-1
+		case l.missing == 0:
+		case s.height >= l.height && now.Sub(s.answers.PromptAt) < l.gap:
+			if f.makeRoomFor(s, now) {
+				f.try(s, isOnTime)
+				l.missing--
+			}
 		case s.awaited == 0 || l.height < s.awaited: // one that lacks an earlier block is not asked again at each
 			s.awaited = l.height
+			s.answers.Ask(now)
 			s.send(&wire.FeedUp{AwaitHeight: l.height})
 		}
 	}
 	return true
 }
 
+// makeRoomFor keeps to 2f+1 sources, of which f+1 are honest. One that lags makes way, and so does a slow one for a spare that is not.
+func (f *Fetcher) makeRoomFor(spare *source, now time.Time) bool {
+	if len(f.active) < f.cluster().Quorum() {
+		return true
+	}
+	last := slices.MaxFunc(f.active, byHeadway)
+	slower := last.Arrears > sources.SlowArrears && spare.Arrears <= sources.SlowArrears
+	if !slower && (!last.sending(now) || !last.lagging(sources.OnePause/2, now)) {
+		return false
+	}
+	f.drop(last, now)
+	return true
+}
+
 // noteAnswer follows each frame. Those that were asked together get a moment to answer, or the nearest would get every consumer.
-func (s *source) noteAnswer() {
-	if s.awaited > 0 && s.height >= s.awaited {
+func (s *source) noteAnswer(fr *frame) {
+	f, bare := s.fetcher, fr.Status == nil && fr.Voucher == nil && len(fr.parts)+len(fr.Notices) == 0
+	switch {
+	case s.status == nil: // it answers the hello
+		s.answers.Note(f.arrived)
+	case fr.Status.GetRefusal() != nil:
 		s.awaited = 0
-		s.fetcher.reviewIn(urgentGap / 2)
+	case bare && s.awaited > 0 && s.height >= s.awaited:
+		s.awaited = 0
+		s.answers.Note(f.arrived)
+		f.reviewIn(urgentGap / 2)
 	}
 }
 
-// lagging is true of a source that is sending, but late. One that sends nothing must stay for its trial, to be found silent.
-func (s *source) lagging(now time.Time) bool {
-	return s.sending(now) && slices.ContainsFunc(s.fetcher.cursors, func(c *cursor) bool {
+// lagging reports whether the source has not been level for so long, though it may be sending all the while.
+func (s *source) lagging(d time.Duration, now time.Time) bool {
+	return slices.ContainsFunc(s.fetcher.cursors, func(c *cursor) bool {
 		t := c.trackOf(s)
-		return t != nil && t.progress == trailing && now.Sub(t.behindSince) > sources.OnePause/2 && t.lateBy(patiencesOfLag*s.fetcher.conditions.BriefPatience(), now)
+		return t != nil && t.progress == trailing && now.Sub(t.behindSince) > d
 	})
 }
 
 func (s *source) sending(now time.Time) bool { return now.Sub(s.sentAt) < sources.OnePause/2 }
 
-// dropLaggards needs no trial, since f+1 others have just sent what those have not. On a link that is filling, any source is one too many.
-func (l *lag) dropLaggards(now time.Time) {
-	f := l.fetcher
-	filling := f.conditions.Filling(now)
-	if len(f.active) <= f.wanted() || f.conditions.Saturated(now) || f.frugal(now) && !filling {
+// dropWhileFilling needs no trial, since on such a link any spare is one too many.
+func (f *Fetcher) dropWhileFilling(now time.Time) {
+	if len(f.active) <= f.wanted() || f.conditions.Saturated(now) || !f.conditions.Filling(now) {
 		return
 	}
 	for _, s := range slices.Backward(slices.SortedStableFunc(slices.Values(f.active), byHeadway)) {
-		switch {
-		case len(f.active) <= f.wanted() || slices.ContainsFunc(f.cursors, s.mustVouchFor):
-		case filling && f.dispensable(s, now):
+		if len(f.active) > f.wanted() && !slices.ContainsFunc(f.cursors, s.mustVouchFor) && f.dispensable(s, now) {
 			f.deactivate(s, linkFills)
-		case now.Sub(f.choice.addedAt) > sources.OnePause && s.lagging(now) && f.dispensable(s, now):
-			f.deactivate(s, lags)
 		}
 	}
 }
 
-// awaitsLaggards reports whether a request lacks only the vouchers of sources that have yet to send its events, and are
-// sending. A commit can wait for those. A newer source would have to go back for it, and leave new events waiting meanwhile.
+// awaitsLaggards reports whether a request lacks only the vouchers of sources that have yet to send its events or whose frames queue,
+// and are sending. A commit can wait for those. A newer source would have to go back for it, and leave new events waiting meanwhile.
 func (r *voucherRequest) awaitsLaggards(f *Fetcher, now time.Time) bool {
 	if slices.ContainsFunc(r.needs, func(n need) bool { return n.cursor.ending }) {
 		return false
 	}
 	coming := func(s *source) bool {
 		return r.has(s) || !slices.ContainsFunc(r.needs, s.cannotVouch) && s.sending(now) && s.sentAt.After(r.since) &&
-			(len(s.asked) == 0 || now.Sub(s.asked[0].at) < f.conditions.VoucherPatience(now))
+			(len(s.asked) == 0 || s.transit.Waited(now) || now.Sub(s.asked[0].at) < f.conditions.VoucherPatience(now))
 	}
 	return quorum.Count(f.active, coming) >= f.witnesses()
 }

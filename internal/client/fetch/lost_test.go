@@ -65,7 +65,7 @@ func TestANewSourceVouchesAcrossSeveralHoles(t *testing.T) {
 	}
 	c := r.consume(1, 0)
 	c.vouching[0] = true // so that it commits nothing yet
-	r.idle(2 * spareStay)
+	r.idle(2 * spellOver)
 	for _, id := range c.sourceIDs()[:2] {
 		r.brokers[id].process.Kill()
 	}

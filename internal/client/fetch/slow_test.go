@@ -8,9 +8,9 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// slow freezes brokers for a part of every period, each at a phase of its own.
+// slow freezes brokers for a part of every period, at phases that are spread evenly. Sources that stop together could not be told from a slow cluster.
 func (r *rig) slow(frozen, period time.Duration, ids ...wire.Seat) {
-	for _, id := range ids {
+	for i, id := range ids {
 		p := r.brokers[id].process
 		var freeze func()
 		freeze = func() {
@@ -18,7 +18,7 @@ func (r *rig) slow(frozen, period time.Duration, ids ...wire.Seat) {
 			r.world.After(frozen, p.Thaw)
 			r.world.After(period, freeze)
 		}
-		r.world.After(time.Duration(r.world.Rand().Int64N(int64(period))), freeze)
+		r.world.After(period*time.Duration(i)/time.Duration(len(ids)), freeze)
 	}
 }
 
@@ -52,7 +52,7 @@ func TestWorkersDoNotChurnWhenEverySourceIsSlow(t *testing.T) {
 	eachSlowness(t, everyBroker, func(t *testing.T, r *rig) {
 		r.flow(5*time.Second, 0)
 		for _, c := range r.consumers {
-			if c.added() >= brokers || len(c.active) > c.cluster().Quorum() {
+			if c.started() >= brokers || len(c.active) > c.cluster().Quorum() {
 				t.Errorf("a worker added %d sources, and has %v", c.added(), c.sourceIDs())
 			}
 		}

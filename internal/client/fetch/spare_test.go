@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
 // added counts the sources that the consumer has taken since it started.
@@ -29,37 +30,87 @@ func (r *rig) pause(id wire.Seat) {
 	r.flow(100*ms, 0)
 }
 
-func TestOneSpareHidesSourcesThatPauseInTurnAndGoesWhenTheyNoLongerDo(t *testing.T) {
+// started is added without the standby, which need not begin on the lanes.
+func (c *consumer) started() uint64 {
+	return c.added() - c.loop.Measures().Snapshot().Changes[measure.Change{Action: measure.AddedSource, Reason: string(stoodBy)}]
+}
+
+// beHomes has every broker take a while to begin on a lane.
+func (r *rig) beHomes() {
+	for _, b := range r.brokers {
+		b.startTakes = startTakes
+	}
+}
+
+func TestAStandbySendsNothingUntilASourcePausesAndThenAnswersAtOnce(t *testing.T) {
+	r := newRig(t, setup{})
+	r.beHomes()
+	c := r.consume(1, 0)
+	if r.flow(time.Second, 0); r.sent != 3*len(r.truth[0]) {
+		t.Fatalf("%d copies were sent of %d events", r.sent, len(r.truth[0]))
+	}
+	c.delay, c.period = 0, 800*ms
+	for i := range 3 * 4 {
+		r.pause(c.active[i%3].id)
+		r.flow(2*time.Second, 0)
+	}
+	c.mustHaveWaitedAtMost(sources.MinPatience + 5*ms)
+	if copies := float64(r.sent) / float64(len(r.truth[0])); copies > 3.2 || len(c.active) != 3 {
+		t.Fatalf("%.2f copies were sent of each event, and the sources are %v", copies, c.sourceIDs())
+	}
+}
+
+func TestAStandbyFollowsTheLanesThatItsWorkerOpensAndDrops(t *testing.T) {
+	r := newRig(t, setup{})
+	r.beHomes()
+	c := r.consume(1, 1)
+	r.flow(100*ms, 0, 1)
+	c.open(0, 0)
+	c.Drop(SoleStrand(1))
+	r.flow(time.Second, 0)
+	c.delay = 0
+	r.pause(1)
+	c.mustHaveWaitedAtMost(sources.MinPatience + 5*ms)
+	c.mustCatchUp(100 * ms)
+	c.Drop(SoleStrand(0))
+	r.idle(2 * time.Second)
+	for _, s := range c.sources {
+		if s.status.Subscribed {
+			t.Errorf("broker %d still has a lane open", s.id)
+		}
+	}
+}
+
+func TestNoBrokerStandsByThatIsDelayedOrWhileMostAre(t *testing.T) {
 	r := newRig(t, setup{})
 	c := r.consume(1, 0)
 	r.flow(100*ms, 0)
-	r.pause(1)
-	c.mustHaveWaitedAtMost(sources.MinPatience + 10*ms)
-	c.vouchDelay = 0
-	for i := range 3 * 4 {
-		r.pause(c.active[i%4].id)
-		r.idle(spareStay / 4)
+	for delayed := 1; delayed <= 4; delayed++ {
+		id := c.choice.standby.id
+		if delayed == 4 {
+			id = c.active[0].id
+		}
+		r.brokers[id].delayed = true
+		r.flow(2*time.Second, 0)
+		if s := c.choice.standby; (s == nil) != (delayed == 4) || s != nil && r.brokers[s.id].delayed {
+			t.Fatalf("with %d delayed, the standby is %+v", delayed, s)
+		}
 	}
-	if c.mustHaveWaitedAtMost(5 * ms); c.vouchDelay > 5*ms || c.added() != 1 {
-		t.Fatalf("a commit waited %v, and %d sources were added", c.vouchDelay, c.added())
-	}
-	r.idle(spareStay)
-	c.mustAvoid(0, 4, 5, 6)
 }
 
-func TestBesideTwoLiarsAWorkerSettlesOnGoodSourcesAndASpare(t *testing.T) {
+func TestBesideTwoLiarsAWorkerSettlesOnGoodSourcesAndAStandby(t *testing.T) {
 	r := newRig(t, setup{lies: map[wire.Seat]string{1: "withhold", 2: "withhold"}})
 	c := r.consume(1, 0)
 	r.flow(2*time.Second, 0)
 	c.delay = 0
-	added := c.added()
+	told := r.tally.Counts()["withhold"]
 	for i := range 20 {
-		r.pause(c.active[i%4].id)
-		r.idle(spareStay / 6)
+		r.pause(c.active[i%3].id)
+		r.idle(spellOver / 6)
 	}
-	c.mustHaveWaitedAtMost(5 * ms)
-	if c.mustAvoid(1, 2); len(c.active) != 4 || c.added() != added {
-		t.Fatalf("the sources are %v, after %d more changes", c.sourceIDs(), c.added()-added)
+	c.mustHaveWaitedAtMost(sources.MinPatience + 5*ms)
+	if c.mustAvoid(1, 2); r.tally.Counts()["withhold"] > told {
+		t.Fatal("a liar was tried again")
 	}
 }
 
@@ -79,7 +130,7 @@ func TestAConsumerThatWasItselfStoppedAddsNoSpare(t *testing.T) {
 }
 
 // Two liars can starve two honest members of bundles, and then any other's pause holds a lane up.
-func TestBesideTwoLiarsAWorkerKeepsEveryHonestSourceWhileSomeAreLateInSpells(t *testing.T) {
+func TestBesideTwoLiarsAWorkerTakesOnlyHonestSparesWhileSomeAreLateInSpells(t *testing.T) {
 	r := newRig(t, setup{lies: map[wire.Seat]string{5: "withhold", 6: "withhold"}})
 	c := r.consume(3, 0)
 	spells := func(count int) {
@@ -95,38 +146,39 @@ func TestBesideTwoLiarsAWorkerKeepsEveryHonestSourceWhileSomeAreLateInSpells(t *
 	r.brokers[4].lateUntil = r.world.Now().Add(2 * sources.OnePause)
 	r.flow(time.Second, 0)
 	spells(5)
-	added, told := c.added(), r.tally.Counts()["withhold"]
+	started, told := c.started(), r.tally.Counts()["withhold"]
 	spells(10)
-	if more, lies := c.added()-added, r.tally.Counts()["withhold"]-told; more > 0 || lies > 0 {
-		t.Fatalf("%d more sources were added, and %d more deliveries withheld", more, lies)
+	if more, lies := c.started()-started, r.tally.Counts()["withhold"]-told; more > 0 || lies > 0 {
+		t.Fatalf("%d more sources were started, and %d more deliveries withheld", more, lies)
 	}
 	r.flow(extraStay+time.Second, 0)
 	c.mustAvoid(5, 6)
 }
 
-func TestAWorkerGivesUpItsStandingSpareWhileItHasABacklog(t *testing.T) {
-	r := throttled(t, setup{}, 0)
+func TestAWorkerGivesUpItsStandbyWhileItHasABacklog(t *testing.T) {
+	r := newRig(t, setup{})
+	for _, b := range r.brokers {
+		b.process.Machine.Link = &simhost.Link{BytesPerSecond: 10 << 20}
+	}
 	for range 300 {
 		r.append(1, 100_000, 0)
 	}
 	c := r.consume(1, 0)
-	c.choice.spareUntil = r.world.Now().Add(spareStay)
-	if r.idle(400 * ms); len(c.active) != 4 {
+	if r.idle(200 * ms); len(c.active) != 3 || c.choice.standby == nil {
 		t.Fatalf("at first, the sources are %v", c.sourceIDs())
 	}
-	if r.idle(1400 * ms); len(c.active) != 3 || c.caughtUp() {
+	if r.idle(1600 * ms); len(c.active) != 3 || c.choice.standby != nil || c.caughtUp() {
 		t.Fatalf("at event %d, the sources are %v", c.next[0], c.sourceIDs())
 	}
 	c.mustCatchUp(5 * time.Second)
-	if r.idle(lastStretch + time.Second); len(c.active) != 4 {
+	if r.idle(lastStretch + time.Second); len(c.active) != 3 || c.choice.standby == nil {
 		t.Fatalf("afterwards, the sources are %v", c.sourceIDs())
 	}
 }
 
-func TestOldEventsThatOnlyALiarClaimsCostAWorkerNoSpare(t *testing.T) {
+func TestOldEventsThatOnlyALiarClaimsCostAWorkerNoStandby(t *testing.T) {
 	r := newRig(t, setup{})
 	c := r.consume(1, 0, 1)
-	c.choice.spareUntil = r.world.Now().Add(spareStay)
 	r.flow(100*ms, 1)
 	liar, invented := c.sources[1], statetest.Event(0, "invented")
 	entry := lane.Entry{Event: invented.Append(nil)}
@@ -138,7 +190,7 @@ func TestOldEventsThatOnlyALiarClaimsCostAWorkerNoSpare(t *testing.T) {
 		t.Fatal("the claim was not taken")
 	}
 	for range 40 {
-		if r.flow(100*ms, 1); len(c.active) < 4 {
+		if r.flow(100*ms, 1); len(c.active) < 4 && c.choice.standby == nil {
 			t.Fatalf("the sources are %v", c.sourceIDs())
 		}
 	}
@@ -150,7 +202,7 @@ func TestANewWorkerWithASpareGetsItsFirstEventsAtOnceBesideTwoLiars(t *testing.T
 		r := newRig(t, setup{seed: uint64(id), lies: map[wire.Seat]string{1: "withhold", 2: "withhold"}})
 		r.append(1, 100, 0)
 		c := r.consume(id + 1)
-		c.choice.spareUntil = r.world.Now().Add(spareStay)
+		c.choice.wary = true
 		r.world.RunFor(50 * ms)
 		c.open(0, 0)
 		if r.world.RunFor(sources.MinPatience / 2); c.next[0] == 0 {

@@ -29,11 +29,11 @@ func (r *rig) lagInSpells(part float64) {
 	}
 }
 
-// committingWorkers starts one for each broker. They commit as seldom as real ones, and have a standing spare, as with stores.
+// committingWorkers starts one for each broker. They commit as seldom as real ones, and start as with stores.
 func (r *rig) committingWorkers(waits *[]time.Duration) {
 	for id := range wire.WorkerID(brokers) {
 		w := r.consume(id+1, uint32(id))
-		w.period, w.waits, w.choice.spareUntil = 800*ms, waits, r.world.Now().Add(spareStay)
+		w.period, w.waits, w.choice.wary = 800*ms, waits, true
 		r.clients[id].Machine.Latency = 4 * ms
 	}
 }
@@ -60,8 +60,9 @@ func BenchmarkSpells(b *testing.B) {
 			for seed := uint64(1); b.Loop(); seed++ {
 				r := newRig(b, setup{seed: seed, lies: c.lies})
 				for _, broker := range r.brokers {
-					broker.delayed, broker.dawdle = c.delayed, 30*ms // a home must first ask its voter and its siblings
+					broker.delayed = c.delayed
 				}
+				r.beHomes()
 				r.committingWorkers(&waits)
 				r.flow(time.Second, lanesUpTo(brokers)...)
 				r.lagInSpells(c.part)
@@ -71,12 +72,12 @@ func BenchmarkSpells(b *testing.B) {
 				}
 				sent += uint64(r.sent)
 				for _, w := range r.consumers {
-					added, vouchDelay = added+w.added(), max(vouchDelay, w.vouchDelay)
+					added, vouchDelay = added+w.started(), max(vouchDelay, w.vouchDelay)
 				}
 			}
 			slices.Sort(waits)
 			b.ReportMetric(float64(sent)/float64(len(waits)), "copies")
-			b.ReportMetric(float64(added)/float64(b.N*brokers), "spares/worker")
+			b.ReportMetric(float64(added)/float64(b.N*brokers), "starts/worker")
 			b.ReportMetric(waits[len(waits)*9/10].Seconds()*1000, "p90-ms")
 			b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
 			b.ReportMetric(vouchDelay.Seconds()*1000, "longest-vouching-ms")
@@ -98,7 +99,7 @@ func (r *rig) beOfTheSixthRelease() {
 	}
 }
 
-// delayedWorker has the sources 1 to 4, on a cluster whose brokers all say that they are delayed.
+// delayedWorker has three sources, on a cluster whose brokers all say that they are delayed.
 func delayedWorker(t *testing.T) (*rig, *consumer) {
 	t.Helper()
 	r := newRig(t, setup{})
@@ -106,7 +107,7 @@ func delayedWorker(t *testing.T) (*rig, *consumer) {
 		b.delayed = true
 	}
 	c := r.consume(1, 0)
-	c.period, c.choice.spareUntil = 800*ms, r.world.Now().Add(spareStay)
+	c.period, c.choice.wary = 800*ms, true
 	c.fill()
 	r.flow(3*time.Second, 0)
 	c.delay = 0
@@ -117,13 +118,13 @@ func TestAWorkerTakesTheBrokersThatAreOnTimeAndLeavesThoseThatLag(t *testing.T) 
 	r, c := delayedWorker(t)
 	sources := c.sourceIDs()
 	idle := slices.DeleteFunc(slices.Clone(everyBroker), func(id wire.Seat) bool { return slices.Contains(sources, id) })
-	added, late := c.added(), []wire.Seat{sources[0], sources[1], sources[2], idle[0]}
+	added, late := c.added(), []wire.Seat{sources[0], sources[1], idle[0], idle[1]}
 	r.lagBy(250*ms, late...)
 	r.flow(400*ms, 0)
 	c.mustHaveWaitedAtMost(40 * ms)
 	r.flow(1500*ms, 0)
 	c.mustHaveWaitedAtMost(5 * ms)
-	if ids := c.sourceIDs(); len(ids) != 4 || slices.Contains(ids, idle[0]) || c.added() != added+2 || c.vouchDelay > 300*ms {
+	if ids := c.sourceIDs(); len(ids) != 3 || slices.Contains(ids, idle[0]) || slices.Contains(ids, idle[1]) || c.added() != added+2 || c.vouchDelay > 300*ms {
 		t.Errorf("with %v late, it added %d sources and has %v, and a commit waited %v", late, c.added()-added, ids, c.vouchDelay)
 	}
 }
@@ -136,6 +137,21 @@ func TestAWorkerAddsNoSourceWhileNoOtherHasTheBlock(t *testing.T) {
 		r.lagBy(200*ms, s.id)
 	}
 	if r.flow(2*time.Second, 0); c.added() != added {
+		t.Errorf("it added %d sources", c.added()-added)
+	}
+}
+
+// Where all links are full, some idle broker always has the block, and to change to it would only fill them further.
+func TestAWorkerAddsNoBrokerWhoseAnswersQueue(t *testing.T) {
+	r, c := delayedWorker(t)
+	added := c.added()
+	for _, s := range c.sources {
+		if !s.active() {
+			r.brokers[s.id].process.Machine.Latency = 20 * ms
+		}
+	}
+	r.lagBy(150*ms, c.active[0].id)
+	if r.flow(800*ms, 0); c.added() != added {
 		t.Errorf("it added %d sources", c.added()-added)
 	}
 }
