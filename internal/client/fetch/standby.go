@@ -39,7 +39,7 @@ func (s *source) unreadiness() time.Duration {
 // While it is in use as a spare, no other takes its place.
 func (f *Fetcher) reviewStandby() {
 	old := f.choice.standby
-	if f.choice.home != nil || f.frugal(f.loop.Now()) {
+	if f.cfg.Group != "" || f.choice.home != nil || f.frugal(f.loop.Now()) {
 		f.setStandby(nil)
 		return
 	}
