@@ -6,7 +6,49 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
+
+// starting is late with a lane that was not open, as is a home that must first ask its voter and its siblings.
+type starting struct {
+	transport.Network
+	takes *time.Duration
+}
+
+func (n starting) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler {
+		h, readyAt := open(c), map[uint32]time.Time{}
+		receive := h.Receive
+		var waiting []func() // timers may fire out of order, and calls must not
+		h.Receive = func(f transport.Frame) (func(), error) {
+			step, err := receive(f)
+			var up wire.FeedUp
+			if err != nil || *n.takes == 0 || wire.Decode(f.Head, &up) != nil {
+				return step, err
+			}
+			return func() {
+				var wait time.Duration
+				for _, m := range up.Subscriptions {
+					if m.Id == 0 {
+						delete(readyAt, m.Lane)
+					} else if readyAt[m.Lane].IsZero() {
+						readyAt[m.Lane] = l.Now().Add(*n.takes)
+					}
+					if m.Id != 0 {
+						wait = max(wait, readyAt[m.Lane].Sub(l.Now()))
+					}
+				}
+				waiting = append(waiting, step)
+				l.After(wait, func() {
+					waiting[0]()
+					waiting = waiting[1:]
+				})
+			}, nil
+		}
+		return h
+	})
+}
 
 // crowd stops each broker at random, for a part of the time, in pauses of that mean length.
 func (r *rig) crowd(part float64, pause time.Duration) {
@@ -48,17 +90,20 @@ func BenchmarkCopies(b *testing.B) {
 			var sent, added uint64
 			for seed := uint64(1); b.Loop(); seed++ {
 				r := newRig(b, setup{seed: seed, lies: c.lies})
+				for _, broker := range r.brokers {
+					broker.startTakes = startTakes
+				}
 				for id := range wire.WorkerID(brokers) {
 					w := r.consume(id+1, uint32(id))
-					w.paced, w.waits, w.choice.spareUntil = true, &waits, r.world.Now().Add(spareStay) // as with stores
+					w.period, w.waits, w.choice.spareUntil = 800*ms, &waits, r.world.Now().Add(spareStay) // as with stores
 				}
 				r.crowd(c.paused, c.pause)
-				r.flow(35*time.Second, lanesUpTo(brokers)...)
+				r.flow(12*time.Second, lanesUpTo(brokers)...)
 				if c.killing {
 					r.brokers[0].process.Kill()
 					r.brokers[0].cutOff = true
 				}
-				r.flow(25*time.Second, lanesUpTo(brokers)...)
+				r.flow(8*time.Second, lanesUpTo(brokers)...)
 				sent += uint64(r.sent)
 				for _, w := range r.consumers {
 					added += w.added()

@@ -76,6 +76,7 @@ type rig struct {
 
 type broker struct {
 	dawdle      time.Duration
+	startTakes  time.Duration          // for a lane that is not open here already
 	delayed     bool                   // its new events are held up
 	misstate    func(*wire.FeedStatus) // if set, it changes each status
 	misvouches  bool                   // it signs vouchers badly
@@ -133,6 +134,7 @@ func (r *rig) startBroker(id wire.Seat) *broker {
 		})
 	}
 	network = dawdling{network, &b.dawdle}
+	network = starting{network, &b.startTakes}
 	network = misstating{network, b}
 	b.process = p
 	b.feed = feed.New(feed.Config{

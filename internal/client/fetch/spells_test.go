@@ -60,7 +60,7 @@ func BenchmarkSpells(b *testing.B) {
 			for seed := uint64(1); b.Loop(); seed++ {
 				r := newRig(b, setup{seed: seed, lies: c.lies})
 				for _, broker := range r.brokers {
-					broker.delayed, broker.dawdle = c.delayed, 30*ms // a home must first ask its voter and its siblings
+					broker.delayed, broker.startTakes = c.delayed, startTakes
 				}
 				r.committingWorkers(&waits)
 				r.flow(time.Second, lanesUpTo(brokers)...)
