@@ -95,7 +95,7 @@ func BenchmarkCopies(b *testing.B) {
 				}
 				for id := range wire.WorkerID(brokers) {
 					w := r.consume(id+1, uint32(id))
-					w.period, w.waits, w.choice.spareUntil = 800*ms, &waits, r.world.Now().Add(spareStay) // as with stores
+					w.period, w.waits, w.choice.wary = 800*ms, &waits, true // as with stores
 				}
 				r.crowd(c.paused, c.pause)
 				r.flow(12*time.Second, lanesUpTo(brokers)...)

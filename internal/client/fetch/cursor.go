@@ -109,6 +109,8 @@ func (c *cursor) stop() {
 	for len(c.tracks) > 0 {
 		c.removeTrack(c.tracks[0].source)
 	}
+	c.fetcher.trimStints(c)
+	c.fetcher.choice.standby.changeIfIdle(c)
 }
 
 func (c *cursor) fail(err error) {

@@ -17,8 +17,6 @@ import (
 const (
 	// startTakes is about how long a home needs for a new subscription, for which it must ask its voter and its siblings.
 	startTakes = 30 * time.Millisecond
-	// A source that is late by less is likelier to be needed again than to be worth a new start.
-	patiencesOfLag = 3
 )
 
 // lag is what the lanes that wait for a known block lack. Until such a wait is stuck, no spare is drawn blindly for it.
@@ -43,7 +41,7 @@ func (l *lag) take(c *cursor, h holdup, now time.Time) holdup {
 	case height == 0 || f.frugal(now):
 		return h
 	}
-	brief := waited(wait, f.conditions.BriefPatience(), max(f.witnesses()-claims, 1))
+	brief := waited(wait, f.conditions.BriefPatience()*kHedge/100, max(f.witnesses()-claims, 1))
 	if l.join(brief); brief.missing > 0 {
 		l.height = min(cmp.Or(l.height, height), height)
 	}
@@ -74,12 +72,15 @@ func (l *lag) cover(now time.Time) bool {
 	if l.missing == 0 {
 		return false
 	}
-	if !slices.ContainsFunc(f.sources, (*source).mayCover) {
-		f.choice.heldUpAt = now // otherwise only a spare prolongs the spell, or brief waits would keep slow sources from their rivals
-	}
 	f.reviewIn(l.gap / 2)
 	queued := quorum.Count(f.active, func(s *source) bool { return s.transit.Waited(now) }) // then the link may be about to fill
-	if queued >= f.witnesses() || now.Sub(f.choice.addedAt) < l.gap+startTakes || now.Sub(f.choice.wokeAt) < l.gap/2 {
+	if queued >= f.witnesses() || now.Sub(f.choice.wokeAt) < l.gap/2 {
+		return true
+	}
+	if s := f.ready(); s != nil {
+		f.try(s, stoodBy)
+		l.missing--
+	} else if f.choice.addedAt.Add(f.startOfLast(l.gap)).After(now) {
 		return true
 	}
 	free := slices.DeleteFunc(slices.Clone(f.sources), func(s *source) bool { return !s.mayCover() || !s.status.TellsHeight })
@@ -90,13 +91,21 @@ func (l *lag) cover(now time.Time) bool {
 		case l.missing == 0, s.Arrears > sources.SlowArrears && len(f.active) >= f.cluster().Quorum():
 		case s.height >= l.height:
 			f.try(s, isOnTime)
-			f.choice.heldUpAt, l.missing = now, l.missing-1
+			l.missing--
 		case s.awaited == 0 || l.height < s.awaited: // one that lacks an earlier block is not asked again at each
 			s.awaited = l.height
 			s.send(&wire.FeedUp{AwaitHeight: l.height})
 		}
 	}
 	return true
+}
+
+// startOfLast is how long the latest spare gets to send something.
+func (f *Fetcher) startOfLast(patience time.Duration) time.Duration {
+	if f.active[len(f.active)-1] == f.choice.standby && !kCold {
+		return patience / 2
+	}
+	return patience + startTakes
 }
 
 // noteAnswer follows each frame. Those that were asked together get a moment to answer, or the nearest would get every consumer.
@@ -107,30 +116,16 @@ func (s *source) noteAnswer() {
 	}
 }
 
-// lagging is true of a source that is sending, but late. One that sends nothing must stay for its trial, to be found silent.
-func (s *source) lagging(now time.Time) bool {
-	return s.sending(now) && slices.ContainsFunc(s.fetcher.cursors, func(c *cursor) bool {
-		t := c.trackOf(s)
-		return t != nil && t.progress == trailing && now.Sub(t.behindSince) > sources.OnePause/2 && t.lateBy(patiencesOfLag*s.fetcher.conditions.BriefPatience(), now)
-	})
-}
-
 func (s *source) sending(now time.Time) bool { return now.Sub(s.sentAt) < sources.OnePause/2 }
 
-// dropLaggards needs no trial, since f+1 others have just sent what those have not. On a link that is filling, any source is one too many.
-func (l *lag) dropLaggards(now time.Time) {
-	f := l.fetcher
-	filling := f.conditions.Filling(now)
-	if len(f.active) <= f.wanted() || f.conditions.Saturated(now) || f.frugal(now) && !filling {
+// dropWhileFilling needs no trial, since on such a link any spare is one too many.
+func (f *Fetcher) dropWhileFilling(now time.Time) {
+	if len(f.active) <= f.wanted() || f.conditions.Saturated(now) || !f.conditions.Filling(now) {
 		return
 	}
 	for _, s := range slices.Backward(slices.SortedStableFunc(slices.Values(f.active), byHeadway)) {
-		switch {
-		case len(f.active) <= f.wanted() || slices.ContainsFunc(f.cursors, s.mustVouchFor):
-		case filling && f.dispensable(s, now):
+		if len(f.active) > f.wanted() && !slices.ContainsFunc(f.cursors, s.mustVouchFor) && f.dispensable(s, now) {
 			f.deactivate(s, linkFills)
-		case now.Sub(f.choice.addedAt) > sources.OnePause && s.lagging(now) && f.dispensable(s, now):
-			f.deactivate(s, lags)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func TestLanesThatAreStuckKeepNoLoanThatIsForWaitingOnes(t *testing.T) {
 	c := r.consume(0, lanesUpTo(lanes)...)
 	r.idle(time.Second)
 	// With a spare, events are verified before the late source has sent them.
-	c.choice.spareUntil = r.world.Now().Add(spareStay)
+	c.choice.wary = true
 	c.fill()
 	r.brokers[c.active[0].id].process.Machine.Latency = 5 * ms
 	waiting := map[uint32]bool{}

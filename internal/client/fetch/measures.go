@@ -20,6 +20,7 @@ const (
 	firstSources reason = "" // which is no change
 	tooFew       reason = "it had too few"
 	heldUp       reason = "an event or voucher was held up"
+	stoodBy      reason = "it was standing by, and the sources are late"
 	isOnTime     reason = "it has a block that the sources are late with"
 	oneLags      reason = "a source is behind or often late"
 	warned       reason = "the group warned that a lane would stall"
@@ -32,7 +33,6 @@ const (
 	unconfirmed  reason = "no other broker confirmed its events"
 	keptLoan     reason = "the broker did not send the large event that it announced"
 	lostTrial    reason = "it was slower than the others"
-	lags         reason = "it was late, and the others were not"
 	linkFills    reason = "the consumer's link was filling"
 	notNeeded    reason = "the trial showed no source to be slower"
 )

@@ -86,7 +86,7 @@ func TestWorkersThatShareAFullLinkShedTheirSparesAndCatchUp(t *testing.T) {
 	link := &simhost.Link{BytesPerSecond: workers * lanes * (size + 150) * perSecond * 36 / 10}
 	for w := range workers {
 		c := r.consume(wire.WorkerID(w+1), lanesUpTo(workers * lanes)[w*lanes:][:lanes]...)
-		r.clients[w].Machine.Link, c.paced, c.choice.spareUntil = link, true, r.world.Now().Add(spareStay)
+		r.clients[w].Machine.Link, c.paced, c.choice.wary = link, true, true
 	}
 	r.idle(400 * ms)
 	for range 20 * perSecond {

@@ -33,6 +33,7 @@ import (
 )
 
 const (
+	spareStay = 30 * time.Second
 	brokers   = 7
 	blockTime = 5 * time.Millisecond
 )
@@ -428,18 +429,25 @@ func (c *consumer) commit(n uint32) {
 }
 
 func (c *consumer) checkVouchers(span StrandSpan, vouchers []*wire.Signed) {
-	signers := map[uint32]bool{}
+	ranges := map[uint32][]*wire.VouchedRange{}
 	for _, signed := range vouchers {
 		var v wire.Voucher
-		covers := func(r *wire.VouchedRange) bool {
-			return r.Strand() == span.Strand && r.Epoch == 1 && r.From <= span.From && r.To >= span.To
-		}
-		if c.cluster().Open(group.DomainVoucher, signed, &v) == nil && v.Worker == uint64(c.cfg.Worker) && slices.ContainsFunc(v.Ranges, covers) {
-			signers[signed.Broker] = true
+		if c.cluster().Open(group.DomainVoucher, signed, &v) == nil && v.Worker == uint64(c.cfg.Worker) {
+			ranges[signed.Broker] = append(ranges[signed.Broker], v.Ranges...)
 		}
 	}
-	if len(signers) < c.witnesses() {
-		c.rig.t.Fatalf("only %d brokers vouched for %+v", len(signers), span)
+	for offset := span.From; offset < span.To; offset++ {
+		signers := 0
+		for _, own := range ranges {
+			if slices.ContainsFunc(own, func(r *wire.VouchedRange) bool {
+				return r.Strand() == span.Strand && r.Epoch == 1 && r.From <= offset && offset < r.To
+			}) {
+				signers++
+			}
+		}
+		if signers < c.witnesses() || len(vouchers) > c.cluster().MaxVouchers() {
+			c.rig.t.Fatalf("in %d vouchers, %d brokers vouched for offset %d of %+v", len(vouchers), signers, offset, span)
+		}
 	}
 }
 

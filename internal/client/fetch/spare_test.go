@@ -110,7 +110,7 @@ func TestAWorkerGivesUpItsStandingSpareWhileItHasABacklog(t *testing.T) {
 		r.append(1, 100_000, 0)
 	}
 	c := r.consume(1, 0)
-	c.choice.spareUntil = r.world.Now().Add(spareStay)
+	c.choice.wary = true
 	if r.idle(400 * ms); len(c.active) != 4 {
 		t.Fatalf("at first, the sources are %v", c.sourceIDs())
 	}
@@ -126,7 +126,7 @@ func TestAWorkerGivesUpItsStandingSpareWhileItHasABacklog(t *testing.T) {
 func TestOldEventsThatOnlyALiarClaimsCostAWorkerNoSpare(t *testing.T) {
 	r := newRig(t, setup{})
 	c := r.consume(1, 0, 1)
-	c.choice.spareUntil = r.world.Now().Add(spareStay)
+	c.choice.wary = true
 	r.flow(100*ms, 1)
 	liar, invented := c.sources[1], statetest.Event(0, "invented")
 	entry := lane.Entry{Event: invented.Append(nil)}
@@ -150,7 +150,7 @@ func TestANewWorkerWithASpareGetsItsFirstEventsAtOnceBesideTwoLiars(t *testing.T
 		r := newRig(t, setup{seed: uint64(id), lies: map[wire.Seat]string{1: "withhold", 2: "withhold"}})
 		r.append(1, 100, 0)
 		c := r.consume(id + 1)
-		c.choice.spareUntil = r.world.Now().Add(spareStay)
+		c.choice.wary = true
 		r.world.RunFor(50 * ms)
 		c.open(0, 0)
 		if r.world.RunFor(sources.MinPatience / 2); c.next[0] == 0 {

@@ -33,7 +33,7 @@ func (r *rig) lagInSpells(part float64) {
 func (r *rig) committingWorkers(waits *[]time.Duration) {
 	for id := range wire.WorkerID(brokers) {
 		w := r.consume(id+1, uint32(id))
-		w.period, w.waits, w.choice.spareUntil = 800*ms, waits, r.world.Now().Add(spareStay)
+		w.period, w.waits, w.choice.wary = 800*ms, waits, true
 		r.clients[id].Machine.Latency = 4 * ms
 	}
 }
@@ -106,7 +106,7 @@ func delayedWorker(t *testing.T) (*rig, *consumer) {
 		b.delayed = true
 	}
 	c := r.consume(1, 0)
-	c.period, c.choice.spareUntil = 800*ms, r.world.Now().Add(spareStay)
+	c.period, c.choice.wary = 800*ms, true
 	c.fill()
 	r.flow(3*time.Second, 0)
 	c.delay = 0

@@ -32,8 +32,9 @@ type voucherRequest struct {
 	done    func(Vouched)
 	since   time.Time
 	overdue bool
-	asked   []bool // by broker
-	got     []*wire.Signed
+	asked   []bool         // by broker
+	got     []*wire.Signed // that cover all its needs
+	patch   patch
 }
 
 // need is for vouchers from a cursor's committed offset up to to.
@@ -45,6 +46,7 @@ type need struct {
 // ask is receipts sent to a source.
 type ask struct {
 	request  *voucherRequest
+	piece    *piece // nil for a whole voucher
 	receipts *wire.FeedReceipts
 	at       time.Time
 }
@@ -104,14 +106,18 @@ func (f *Fetcher) pursue(r *voucherRequest) {
 			s.ask(r)
 		}
 	}
-	if able >= f.witnesses() && !r.overdue && !f.choice.insists(f.loop.Now()) {
+	now := f.loop.Now()
+	if !r.overdue && !f.choice.insists(now) && (able >= f.witnesses() || f.patchUp(r, f.witnesses()-able)) {
 		return
+	}
+	if r.overdue {
+		f.giveUpStints(r, now)
 	}
 	for _, s := range f.active {
 		for _, n := range r.needs {
 			if !r.has(s) && s.cannotVouch(n) {
 				n.cursor.rewind(s)
-				f.choice.addedAt = f.loop.Now() // it gets its chance before another is added
+				f.choice.addedAt = now // it gets its chance before another is added
 			}
 		}
 	}
@@ -137,22 +143,38 @@ func (s *source) ask(r *voucherRequest) {
 	if slices.ContainsFunc(r.needs, func(n need) bool { return n.cursor.trackOf(s).Shown().To < n.to }) {
 		return
 	}
-	receipts := &wire.FeedReceipts{Id: s.fetcher.newID(), NameTopic: true}
-	for _, n := range r.needs {
-		t := n.cursor.trackOf(s)
-		shown, hash := t.Shown(), t.Receipt()
-		receipts.Lanes = append(receipts.Lanes, &wire.FeedReceipt{
-			Lane: uint32(n.cursor.strand), Epoch: n.cursor.epoch, From: t.From(), To: shown.To,
-			Hash: hash[:], Seal: shown.Seal,
-		})
+	lanes := make([]*wire.FeedReceipt, len(r.needs))
+	for i, n := range r.needs {
+		lanes[i] = n.cursor.trackOf(s).receipt()
 		// Credit that goes along seldom needs a message of its own.
 		s.changed = append(s.changed, n.cursor.strand)
 	}
 	r.asked[s.id] = true
-	s.asked = append(s.asked, ask{r, receipts, s.fetcher.loop.Now()})
+	s.sendReceipts(ask{request: r}, lanes)
+}
+
+// receipt is for all that the track has delivered.
+func (t *track) receipt() *wire.FeedReceipt {
+	shown, hash := t.Shown(), t.Receipt()
+	return &wire.FeedReceipt{Lane: uint32(t.cursor.strand), Epoch: t.cursor.epoch, From: t.From(), To: shown.To, Hash: hash[:], Seal: shown.Seal}
+}
+
+func (s *source) sendReceipts(a ask, lanes []*wire.FeedReceipt) {
+	a.receipts, a.at = &wire.FeedReceipts{Id: s.fetcher.newID(), NameTopic: true, Lanes: lanes}, s.fetcher.loop.Now()
+	s.asked = append(s.asked, a)
 	up := s.changes()
-	up.Receipts = receipts
+	up.Receipts = a.receipts
 	s.send(up)
+}
+
+// forgetAsks has whatever a source owes asked for anew, of it or of others.
+func (f *Fetcher) forgetAsks(s *source) {
+	s.asked = nil
+	for _, r := range f.vouchers {
+		if r.asked[s.id] = false; r.patch.awaits(s) {
+			r.patch = patch{}
+		}
+	}
 }
 
 // vouched takes an answer. A source must answer in order, and skip nothing.
@@ -168,22 +190,32 @@ func (s *source) vouched(answer *wire.FeedVoucher) error {
 	now := f.loop.Now()
 	s.owedVoucher(a, now)
 	s.timeVoucher(now.Sub(a.at), len(a.request.got) == 0)
-	if len(a.request.got) < f.witnesses() {
+	if a.piece != nil {
+		a.piece.voucher = answer.Voucher
+	} else if len(a.request.got) < f.witnesses() {
 		a.request.got = append(a.request.got, answer.Voucher)
 	}
 	return nil
 }
 
-// complete reports whether the request has f+1 vouchers. It checks their signatures only then, together.
+// complete reports whether the request has f+1 vouchers for each offset, which are then all in got. It checks their signatures only then, together.
 func (f *Fetcher) complete(r *voucherRequest) bool {
-	if len(r.got) >= f.witnesses() && !f.cluster().SignedAll(group.DomainVoucher, r.got...) {
-		r.got = slices.DeleteFunc(r.got, func(v *wire.Signed) bool {
-			bad := !f.cluster().SignedAll(group.DomainVoucher, v)
-			if bad {
-				f.post(f.sources[v.Broker].hangUp)
-			}
-			return bad
-		})
+	all := r.got
+	if len(all) < f.witnesses() {
+		if all = r.patched(f.witnesses()); all == nil {
+			return false
+		}
+	}
+	if f.cluster().SignedAll(group.DomainVoucher, all...) {
+		r.got = all
+		return true
+	}
+	r.patch = patch{}
+	for _, v := range slices.Clone(all) {
+		if !f.cluster().SignedAll(group.DomainVoucher, v) {
+			r.got = slices.DeleteFunc(r.got, func(other *wire.Signed) bool { return other == v })
+			f.post(f.sources[v.Broker].hangUp)
+		}
 	}
 	return len(r.got) >= f.witnesses()
 }

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -22,6 +23,17 @@ const (
 	runBytes      = 5   // of a run of results
 	creditBytes   = 192 // of the record of a lane or a rejection, without its text
 )
+
+// VoucherRoom is how many bytes of vouchers a worker's commit of so many lanes may have, and none count as padding.
+func VoucherRoom(c *identity.Cluster, worker *identity.Credential, lanes int) int {
+	return c.Witnesses()*(voucherBytes+lanes*entryBytes) + identity.MaxCertificate - len(worker.Certificate)
+}
+
+// SignedSize is at least what a voucher takes of that.
+func SignedSize(v *wire.Voucher) int {
+	const tagsAndBroker = 16
+	return proto.Size(v) + ed25519.SignatureSize + tagsAndBroker
+}
 
 // An honest commit has some surplus when it races with another, or with the loss of a lane.
 // So a member may add surplusBytes to history in each surplusPeriod.

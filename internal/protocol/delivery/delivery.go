@@ -38,6 +38,9 @@ const (
 	// MaxTick is the longest that a source lets events wait, to send them together.
 	MaxTick = 200 * time.Millisecond
 
+	// PastAnyEnd is where a subscription begins that is to be sent nothing. A home gathers the lane for its owner all the same.
+	PastAnyEnd = 1 << 62
+
 	// OriginSize is the length of an encoded lane.Origin, but for its height.
 	OriginSize = 20
 	heightSize = 8
