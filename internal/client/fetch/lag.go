@@ -41,7 +41,7 @@ func (l *lag) take(c *cursor, h holdup, now time.Time) holdup {
 	case height == 0 || f.frugal(now):
 		return h
 	}
-	brief := waited(wait, f.conditions.BriefPatience()*kHedge/100, max(f.witnesses()-claims, 1))
+	brief := waited(wait, f.leastPatience(now), max(f.witnesses()-claims, 1))
 	if l.join(brief); brief.missing > 0 {
 		l.height = min(cmp.Or(l.height, height), height)
 	}
@@ -79,8 +79,8 @@ func (l *lag) cover(now time.Time) bool {
 	}
 	if s := f.ready(); s != nil {
 		f.try(s, stoodBy)
-		l.missing--
-	} else if f.choice.addedAt.Add(f.startOfLast(l.gap)).After(now) {
+	}
+	if now.Sub(f.choice.addedAt) < f.startOfLast() {
 		return true
 	}
 	free := slices.DeleteFunc(slices.Clone(f.sources), func(s *source) bool { return !s.mayCover() || !s.status.TellsHeight })
@@ -88,7 +88,7 @@ func (l *lag) cover(now time.Time) bool {
 	slices.SortStableFunc(free, byRank)
 	for _, s := range free {
 		switch {
-		case l.missing == 0, s.Arrears > sources.SlowArrears && len(f.active) >= f.cluster().Quorum():
+		case l.missing == 0:
 		case s.height >= l.height:
 			f.try(s, isOnTime)
 			l.missing--
@@ -101,11 +101,11 @@ func (l *lag) cover(now time.Time) bool {
 }
 
 // startOfLast is how long the latest spare gets to send something.
-func (f *Fetcher) startOfLast(patience time.Duration) time.Duration {
-	if f.active[len(f.active)-1] == f.choice.standby && !kCold {
-		return patience / 2
+func (f *Fetcher) startOfLast() time.Duration {
+	if f.onlyStandbyAdded() && !kCold {
+		return f.conditions.BriefPatience() / 2
 	}
-	return patience + startTakes
+	return f.conditions.BriefPatience() + startTakes
 }
 
 // noteAnswer follows each frame. Those that were asked together get a moment to answer, or the nearest would get every consumer.

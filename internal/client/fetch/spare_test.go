@@ -11,10 +11,10 @@ import (
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
-// added counts the sources that the consumer has taken since it started.
+// added counts the sources that have had to begin on the consumer's lanes since it started, which a standby need not.
 func (c *consumer) added() (sources uint64) {
 	for change, n := range c.loop.Measures().Snapshot().Changes {
-		if change.Action == measure.AddedSource {
+		if change.Action == measure.AddedSource && change.Reason != string(stoodBy) {
 			sources += n
 		}
 	}

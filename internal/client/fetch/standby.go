@@ -1,10 +1,12 @@
 package fetch
 
 import (
+	"cmp"
 	"math"
 	"os"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client/fetch/sources"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -23,8 +25,7 @@ func knob(name string, d time.Duration) time.Duration {
 var (
 	kCold  = knob("COLD", 0) > 0
 	kStay  = knob("STAY", 100*time.Millisecond)
-	kKeep  = knob("KEEP", 0)
-	kHedge = knob("HEDGE", 100)
+	kKeep  = knob("KEEP", time.Second)
 )
 
 // standbyID is that of its subscriptions, which no track has.
@@ -40,15 +41,25 @@ func (f *Fetcher) reviewStandby() {
 	case f.frugal(f.loop.Now()):
 		s = nil
 	case s != nil && s.active() && len(f.active) > f.witnesses():
-	case s == nil || s.active() || !s.usable():
-		s = f.spare()
-	case s.Arrears > 0:
-		if other := f.spare(); other != nil && 2*other.rank()+kKeep < s.rank() {
+	case s == nil || !s.mayCover():
+		s = f.bestIdle(byReadiness)
+	default:
+		if other := f.bestIdle(byReadiness); other != nil && 2*other.unreadiness() < s.unreadiness() {
 			s = other
 		}
 	}
 	f.setStandby(s)
 }
+
+// unreadiness is rank, but for a source that is known to be in a spell of lag.
+func (s *source) unreadiness() time.Duration {
+	if s.awaited > 0 || s.fetcher.loop.Now().Sub(s.laggedAt) < kKeep {
+		return s.rank() + sources.MaxArrears
+	}
+	return min(s.rank(), sources.MaxArrears/2) + sources.SlowArrears
+}
+
+func byReadiness(a, b *source) int { return cmp.Compare(a.unreadiness(), b.unreadiness()) }
 
 func (f *Fetcher) setStandby(s *source) {
 	old := f.choice.standby
@@ -77,6 +88,18 @@ func (s *source) standingBy(strand wire.Strand) *wire.FeedSubscription {
 		return &wire.FeedSubscription{Lane: uint32(strand), Id: standbyID, From: delivery.PastAnyEnd}
 	}
 	return &wire.FeedSubscription{Lane: uint32(strand)}
+}
+
+// leastPatience is shorter while a spare can be had at little cost.
+func (f *Fetcher) leastPatience(now time.Time) time.Duration {
+	if f.ready() != nil && !kCold {
+		return f.conditions.BriefSpread()
+	}
+	return f.conditions.LeastPatience(f.frugal(now), now)
+}
+
+func (f *Fetcher) onlyStandbyAdded() bool {
+	return len(f.active) == f.witnesses()+1 && f.active[f.witnesses()] == f.choice.standby
 }
 
 // ready returns the standby, if it can be added.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client/fetch/sources"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
@@ -95,6 +96,11 @@ func (p *patch) has(seat wire.Seat) bool {
 
 func (p *patch) awaits(s *source) bool {
 	return slices.ContainsFunc(p.pieces, func(one *piece) bool { return one.source == s && one.voucher == nil })
+}
+
+// awaitsLaggard reports whether it lacks the voucher of a source that was late just now, whose link may be clearing.
+func (p *patch) awaitsLaggard(now time.Time) bool {
+	return slices.ContainsFunc(p.pieces, func(one *piece) bool { return one.voucher == nil && now.Sub(one.source.laggedAt) < sources.OnePause })
 }
 
 // covers looks only where a need begins and where a piece ends, since nowhere else do the pieces get fewer.
