@@ -41,7 +41,7 @@ func (l *lag) take(c *cursor, h holdup, now time.Time) holdup {
 	case height == 0 || f.frugal(now):
 		return h
 	}
-	brief := waited(wait, f.leastPatience(now), max(f.witnesses()-claims, 1))
+	brief := waited(wait, f.conditions.BriefPatience(), max(f.witnesses()-claims, 1))
 	if l.join(brief); brief.missing > 0 {
 		l.height = min(cmp.Or(l.height, height), height)
 	}

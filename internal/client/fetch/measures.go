@@ -39,6 +39,7 @@ const (
 
 func (f *Fetcher) noteChange(action measure.Action, s *source, why reason) {
 	f.showSpares(max(len(f.active)-f.witnesses(), 0))
+	if kLog { println(f.loop.Now().Format("05.000"), f.cfg.Worker, string(action), s.id, string(why), len(f.active), s.Arrears.String(), s.Silent, f.frugal(f.loop.Now())) }
 	if why != firstSources {
 		f.loop.Measures().Changed(f.loop.Now(), action, string(why), "broker", s.id, "group", f.cfg.Group, "sources", len(f.active))
 	}

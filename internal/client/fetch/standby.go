@@ -23,7 +23,9 @@ func knob(name string, d time.Duration) time.Duration {
 }
 
 var (
+	kLog = knob("LOG", 0) > 0
 	kCold  = knob("COLD", 0) > 0
+	kAlways = knob("ALWAYS", 0) > 0
 	kStay  = knob("STAY", 100*time.Millisecond)
 	kKeep  = knob("KEEP", time.Second)
 )
@@ -48,11 +50,17 @@ func (f *Fetcher) reviewStandby() {
 			s = other
 		}
 	}
+	if s != nil && !s.active() && s.status.GetDelayed() && !kAlways || kCold {
+		s = nil
+	}
 	f.setStandby(s)
 }
 
 // unreadiness is rank, but for a source that is known to be in a spell of lag.
 func (s *source) unreadiness() time.Duration {
+	if s.status.GetDelayed() && !kAlways {
+		return math.MaxInt64 / 2
+	}
 	if s.awaited > 0 || s.fetcher.loop.Now().Sub(s.laggedAt) < kKeep {
 		return s.rank() + sources.MaxArrears
 	}
@@ -88,14 +96,6 @@ func (s *source) standingBy(strand wire.Strand) *wire.FeedSubscription {
 		return &wire.FeedSubscription{Lane: uint32(strand), Id: standbyID, From: delivery.PastAnyEnd}
 	}
 	return &wire.FeedSubscription{Lane: uint32(strand)}
-}
-
-// leastPatience is shorter while a spare can be had at little cost.
-func (f *Fetcher) leastPatience(now time.Time) time.Duration {
-	if f.ready() != nil && !kCold {
-		return f.conditions.BriefSpread()
-	}
-	return f.conditions.LeastPatience(f.frugal(now), now)
 }
 
 func (f *Fetcher) onlyStandbyAdded() bool {

@@ -95,10 +95,7 @@ func (c *Conditions) spreadAt(skew time.Duration) time.Duration {
 func (c *Conditions) Patience(now time.Time) time.Duration { return max(c.Spread(now), MinPatience) }
 
 // BriefPatience is Patience for a consumer that can find a broker which is on time, even if most are delayed.
-func (c *Conditions) BriefPatience() time.Duration { return max(c.BriefSpread(), MinPatience) }
-
-// BriefSpread is the same for Spread.
-func (c *Conditions) BriefSpread() time.Duration { return c.spreadAt(c.ownSkew()) }
+func (c *Conditions) BriefPatience() time.Duration { return max(c.spreadAt(c.ownSkew()), MinPatience) }
 
 // LeastPatience is BriefPatience, unless the consumer must save on spares.
 func (c *Conditions) LeastPatience(frugal bool, now time.Time) time.Duration {
