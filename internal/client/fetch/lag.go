@@ -89,11 +89,12 @@ func (l *lag) cover(now time.Time) bool {
 	for _, s := range free {
 		switch {
 		case l.missing == 0:
-		case s.height >= l.height:
+		case s.height >= l.height && (now.Sub(s.answers.PromptAt) < l.gap || kQueue == 0):
 			f.try(s, isOnTime)
 			l.missing--
 		case s.awaited == 0 || l.height < s.awaited: // one that lacks an earlier block is not asked again at each
 			s.awaited = l.height
+			s.answers.Ask(now)
 			s.send(&wire.FeedUp{AwaitHeight: l.height})
 		}
 	}
@@ -112,6 +113,7 @@ func (f *Fetcher) startOfLast() time.Duration {
 func (s *source) noteAnswer() {
 	if s.awaited > 0 && s.height >= s.awaited {
 		s.awaited = 0
+		s.answers.Note(s.fetcher.arrived, kQueue)
 		s.fetcher.reviewIn(urgentGap / 2)
 	}
 }

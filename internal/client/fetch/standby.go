@@ -26,6 +26,8 @@ var (
 	kLog = knob("LOG", 0) > 0
 	kCold  = knob("COLD", 0) > 0
 	kAlways = knob("ALWAYS", 0) > 0
+	kBack = knob("BACK", 1) > 0
+	kQueue = knob("QUEUE", 12*time.Millisecond)
 	kStay  = knob("STAY", 100*time.Millisecond)
 	kKeep  = knob("KEEP", time.Second)
 )
@@ -96,6 +98,17 @@ func (s *source) standingBy(strand wire.Strand) *wire.FeedSubscription {
 		return &wire.FeedSubscription{Lane: uint32(strand), Id: standbyID, From: delivery.PastAnyEnd}
 	}
 	return &wire.FeedSubscription{Lane: uint32(strand)}
+}
+
+// standbyLast is byRank, except that a pause which is over moves nobody.
+func (f *Fetcher) standbyLast(a, b *source) int {
+	switch f.choice.standby {
+	case a:
+		return 1
+	case b:
+		return -1
+	}
+	return byRank(a, b)
 }
 
 func (f *Fetcher) onlyStandbyAdded() bool {
