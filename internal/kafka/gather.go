@@ -133,7 +133,7 @@ func deal(stocks []stock) []int {
 		hungry = 0
 		for i, s := range stocks {
 			if left, wants := s.claim.Portion-dealt[s.claim.Group], len(s.events)-shares[i]; left > 0 && wants > 0 {
-				more := min(wants, (left-1)/max(among, 1)+1)
+				more := min(wants, left, max((left-1)/max(among, 1)+1, s.claim.Depth))
 				shares[i], dealt[s.claim.Group], among = shares[i]+more, dealt[s.claim.Group]+more, among-1
 				if more < wants {
 					hungry++

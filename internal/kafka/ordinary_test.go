@@ -1,6 +1,7 @@
 package kafka_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -347,12 +348,12 @@ func TestAConsumerThatWaitsForManyBytesGetsItsFewRecordsInTimeToKeepItsLane(t *t
 type poller struct {
 	poll, lane, record time.Duration
 	topics, events     int
-	within             time.Duration
-	singles            int // polls of one record, before the backlog
+	within, longest    time.Duration // all its polls, and one of them if that is not the stall age
+	singles            int           // polls of one record, before the backlog
+	hangs              []int         // the polls that take 6 s, whatever their size
 }
 
 func TestAProgramWhoseLanesTakeNearlyTheStallAgeGetsLargeAnswers(t *testing.T) {
-	known.Bug(t)
 	poller{lane: 140 * time.Millisecond, events: 40, within: 90 * time.Second}.drain(t)
 }
 
@@ -367,6 +368,10 @@ func TestAnswersFitWhatAProgramSpendsOnEachPollLaneAndRecord(t *testing.T) {
 		"each lane has a high cost":       {lane: 100 * ms, events: 40, within: 50 * time.Second},
 		"most topics are quiet":           {poll: 300 * ms, topics: 3, events: 100, within: 10 * time.Second},
 		"each record has a cost":          {record: 30 * ms, events: 20, within: 21 * time.Second},
+		"a poll takes nearly all five":    {poll: 4600 * ms, events: 40, within: 50 * time.Second},
+		"it naps for two stall ages":      {poll: 10 * time.Second, events: 40, within: 70 * time.Second, longest: 11 * time.Second},
+		"its database hangs for a while":  {record: 30 * ms, hangs: []int{8, 9, 10, 11}, events: 60, within: 90 * time.Second, longest: 6 * time.Second},
+		"each record has a high cost":     {record: 140 * ms, events: 20, within: 95 * time.Second},
 		"both have":                       {poll: 2000 * ms, record: 10 * ms, events: 40, within: 60 * time.Second},
 	} {
 		t.Run(name, c.drain)
@@ -410,7 +415,10 @@ func (c poller) drain(t *testing.T) {
 				offsets[lane].Offset++
 			}
 			takes := c.poll + c.record*time.Duration(len(polled)) + c.lane*time.Duration(len(slices.Compact(polled)))
-			if time.Sleep(takes); takes >= 5*time.Second || time.Since(began) > c.within {
+			if slices.Contains(c.hangs, len(sizes)) {
+				time.Sleep(6*time.Second - takes)
+			}
+			if time.Sleep(takes); takes >= cmp.Or(c.longest, 5*time.Second) || time.Since(began) > c.within {
 				t.Fatalf("after %v, the polls have had %v records, and the last took %v", time.Since(began), sizes, takes)
 			}
 			wantCode(t, ask[*kmsg.OffsetCommitResponse](member.wire, commit).Topics[0].Partitions[0].ErrorCode, nil)

@@ -43,6 +43,8 @@ type Claim struct {
 	Left uint64
 	// Portion is how many records its owners may have in a whole answer, and Lanes of how many lanes.
 	Portion, Lanes int
+	// Depth is how many of those the lane may have, though that leaves other lanes none.
+	Depth int
 	// Hold is how long its events may wait for more to come, since the group holds their age against the owners.
 	Hold time.Duration
 
@@ -97,6 +99,7 @@ func (claim *Claim) add(c ofTopic, l *tallylog.HeldLane) {
 	uncommitted := claim.offset >= l.Committed()
 	if uncommitted { // no commit would show how fast it goes over the others
 		claim.Portion = min(claim.Portion, c.portion.most)
+		claim.Depth = max(claim.Depth, c.portion.depth.records)
 		claim.Hold = min(claim.Hold, c.portion.turn/2)
 		claim.Lanes = min(claim.Lanes, c.portion.lanes())
 	}

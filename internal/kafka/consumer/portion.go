@@ -1,11 +1,13 @@
 package consumer
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 	TurnsInPatience = 5
 	// sizesApart is the least ratio of two answers' sizes that shows what a record costs.
 	sizesApart = 1.3
+	// A portion may grow by longestLeap at once if most of a poll's time is fixed. One part in noiseParts of that may yet be the records'.
+	longestLeap = 4
+	noiseParts  = 128
 )
 
 // portion is how many records one answer may give a consumer: what it can commit with a turn of its group's patience to spare. Many clients commit
@@ -28,18 +33,21 @@ const (
 // Commits can be seconds apart, so what it fetches raises the portion too, a little way.
 //
 // A program may pay for each poll or lane, and not for each record. So the portion grows for as long as polls end in
-// time, and the more quickly once two sizes have shown a fixed cost.
+// time, and the more quickly once two sizes have shown a fixed cost. Where it can grow no more, it tries a greater depth.
 type portion struct {
-	turn time.Duration
-	most int
+	turn  time.Duration
+	most  int
+	depth depth
 
-	// It has handled so many records since a time, which is zero until its first answer.
-	handled uint64
+	// It has handled so much since a time, which is zero until its first answer.
+	handled groups.Work
 	since   time.Time
 	answers int
 	// fixed is what an answer of no records would take it, going by known and the last of another size before that.
 	fixed time.Duration
 	known cost
+	// quickest is the least that any answer has taken it. Unlike fixed, that is not raised by an outage of what its program calls.
+	quickest time.Duration
 	// For so much of that time it has awaited a commit, and either that or records.
 	committing, waiting stopwatch
 
@@ -53,33 +61,46 @@ type portion struct {
 	each   measure.Average[time.Duration]
 }
 
-// cost is the time that a consumer took over an answer of some size.
+// cost is the time that a consumer took over an answer of some size, at least and at most.
 type cost struct {
-	records float64
-	took    time.Duration
+	records, lanes float64
+	took, atMost   time.Duration
 }
 
-// learn draws a line through two costs, if their sizes differ enough to tell.
-func (p *portion) learn(c cost) {
+// learn draws a line through two costs, if their sizes differ enough to tell. It returns the larger of those.
+func (p *portion) learn(c cost) (large cost) {
 	small, large := p.known, c
 	if small.records > large.records {
 		small, large = large, small
 	}
 	if large.records < sizesApart*small.records {
-		return
+		return c
 	}
 	if p.known = c; small.records > 0 {
 		each := float64(large.took-small.took) / (large.records - small.records)
 		p.fixed = max(min(small.took-time.Duration(each*small.records), small.took, large.took), 0)
+		if large.took < small.took*9/10 { // its costs have changed meanwhile
+			p.fixed = min(p.fixed, p.quickest)
+		}
 	}
+	return large
 }
 
-// resize takes the mean answer of a turn or more, and how long that took at most.
-func (p *portion) resize(c cost, atMost time.Duration) {
-	p.learn(c)
-	patience := TurnsInPatience * p.turn
-	allowed := max(patience-p.turn-p.fixed, p.turn/8)
+// resize takes the mean answer of a turn or more.
+func (p *portion) resize(now time.Time, c cost) {
+	step := 2.0
+	if p.depth.judge(now, c) { // earlier costs are of other answers, and as many lanes as before will fit
+		p.known, step = c, deeper
+	}
+	p.quickest = min(cmp.Or(p.quickest, c.atMost), c.atMost)
+	large, patience := p.learn(c), TurnsInPatience*p.turn
+	surelyFixed := min(p.fixed, p.quickest)
+	allowed, leap := max(patience-p.turn-p.fixed, (patience-p.fixed)/2, p.turn/8), float64(longestLeap)
+	if surelyFixed >= patience { // no portion could keep it its lanes
+		allowed, leap = p.fixed/2, math.Inf(1)
+	}
 	times := func(took time.Duration) float64 { return float64(allowed) / float64(max(took-p.fixed, 1)) }
+	raise := func(records float64) { p.most = max(p.most, int(min(records, math.MaxInt32))) }
 	switch part, least := min(times(c.took), 2.0/3), 1; {
 	case times(c.took) < 1:
 		if c.took < patience { // it can afford to find out first whether fewer are any quicker
@@ -88,8 +109,13 @@ func (p *portion) resize(c cost, atMost time.Duration) {
 			}
 		}
 		p.most = min(p.most, max(int(c.records*part), least))
-	case times(atMost) > 1:
-		p.most = max(p.most, int(min(c.records*min(times(atMost), 2), math.MaxInt32)))
+	case times(c.atMost) > 1:
+		if raise(c.records * min(times(c.atMost), step)); large.atMost < 2*surelyFixed {
+			raise(large.records * min(times(large.atMost+p.fixed/noiseParts), leap))
+		}
+	}
+	if times(c.took) < sizesApart && p.fixed < c.took/2 {
+		p.depth.try(now, c)
 	}
 }
 
@@ -120,7 +146,7 @@ func (s *stopwatch) add(now time.Time, running int) time.Duration {
 func (p *portion) restart(now time.Time) {
 	p.committing.add(now, 0)
 	p.waiting.add(now, 0)
-	p.handled, p.answers, p.since, p.committing.total, p.waiting.total = 0, 0, now, 0, 0
+	p.handled, p.answers, p.since, p.committing.total, p.waiting.total = groups.Work{}, 0, now, 0, 0
 }
 
 // answer takes one with so many records.
@@ -134,19 +160,20 @@ func (p *portion) answer(now time.Time, count int) {
 	p.last, p.most = [2]int{p.last[1], count}, max(p.most, min(p.done, uncommittedPortion))
 }
 
-// commit takes how many more records a commit says are handled, whether or not it is in time.
-func (p *portion) commit(now time.Time, handled uint64) {
+// commit takes what a commit says is handled, whether or not it is in time.
+func (p *portion) commit(now time.Time, handled groups.Work) {
 	if p.since.IsZero() {
 		return
 	}
-	p.handled += handled
+	p.handled.Add(handled)
 	took := now.Sub(p.since)
 	atMost := took - p.committing.add(now, 0)
 	// A program may work on while it commits, so it gets at most twice what it has handled.
-	p.most = max(p.most, int(min(math.Ceil(float64(p.handled)*float64(p.turn)/float64(max(atMost, p.turn/2))), math.MaxInt32)))
+	p.most = max(p.most, int(min(math.Ceil(float64(p.handled.Events)*float64(p.turn)/float64(max(atMost, p.turn/2))), math.MaxInt32)))
 	if took >= p.turn {
-		if answers := time.Duration(max(p.answers, 1)); p.handled > 0 {
-			p.resize(cost{float64(p.handled) / float64(answers), (took - p.waiting.add(now, 0)) / answers}, atMost/answers)
+		if answers := time.Duration(max(p.answers, 1)); p.handled.Events > 0 {
+			mean := func(count uint64) float64 { return float64(count) / float64(answers) }
+			p.resize(now, cost{mean(p.handled.Events), mean(p.handled.Lanes), (took - p.waiting.add(now, 0)) / answers, atMost / answers})
 		}
 		p.restart(now)
 	}

@@ -114,7 +114,7 @@ func (r *Registry) Join(spec Spec, subscription Subscription) (*Consumer, error)
 	c := &Consumer{Spec: spec, registry: r, stopWorker: cancel, held: map[int32]*tallylog.HeldLane{}, stops: map[int32]uint64{}, subscription: subscription}
 	c.Static = spec.Instance != nil
 	c.state = groups.New(time.Now(), c.Timeouts, len(spec.Topics))
-	c.portion = portion{turn: spec.Patience / TurnsInPatience, most: firstPortion}
+	c.portion = portion{turn: spec.Patience / TurnsInPatience, most: firstPortion, depth: depth{records: 1}}
 	c.mu.Lock()
 	c.expiry = time.AfterFunc(spec.Session, c.expire)
 	c.mu.Unlock()

@@ -89,7 +89,9 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 	l := c.lanes[number]
 	if l != nil {
 		from, to := max(l.handled, l.Committed), min(offset, l.reached)
-		l.handled, c.handled = max(from, to), c.handled+max(from, to)-from
+		if l.handled = max(from, to); to > from {
+			c.handled.Add(Work{Events: to - from, Lanes: 1})
+		}
 	}
 	if l == nil || !l.granted() || generation < l.since {
 		return Order{}, ErrNotOwner
@@ -123,10 +125,16 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 	return Order{}, fmt.Errorf("%w, from offset %d of lane %d: %s", ErrSkip, missing, strands.NumberOf(wire.Strand(number)), why)
 }
 
-// Handled returns how many more events the client's commits have named since the last call, even if they came too late.
-func (c *Consumer) Handled() (events uint64) {
-	events, c.handled = c.handled, 0
-	return events
+// Work is what some commits say that a client has handled. A lane counts at each commit that advances it.
+type Work struct{ Events, Lanes uint64 }
+
+// Add takes further commits'.
+func (w *Work) Add(more Work) { w.Events, w.Lanes = w.Events+more.Events, w.Lanes+more.Lanes }
+
+// Handled returns what the client's commits have named since the last call, even if they came too late.
+func (c *Consumer) Handled() (w Work) {
+	w, c.handled = c.handled, Work{}
+	return w
 }
 
 // SendBack has the client start a lane again from its committed offset, unless it has just been made to.

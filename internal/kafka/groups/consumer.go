@@ -30,7 +30,7 @@ type Consumer struct {
 	// assigned is the assignment of that generation. It is nil until a classic client has asked for it.
 	assigned []int32
 	reported []int32 // the lanes that a KIP-848 client last said it has
-	handled  uint64  // events, since Handled was last called
+	handled  Work    // since Handled was last called
 	started  bool    // its worker has had a lane, or its client an assignment
 }
 
