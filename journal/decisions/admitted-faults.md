@@ -15,7 +15,8 @@ Each part is **fixed**, **open** or **argued**. An open one has a marked test an
 | 4 | A proof lacks the commits of a lost step | Argued | No disk has them, and `verify` never says that there was none |
 | 5 | `archive verify` with a key that may not list misses a topic | Fixed | `TestAKeyThatMayNotListGoesByTheListButPassesNothingForWhole` |
 | 5 | A service without conditional puts loses a head | Open | `TestAServiceWithoutConditionalPutsKeepsARivalsLaterHead`. A late put under one name always wins, so it takes a name for each head, which is a new format. To refuse such services would stop single archivers, which are safe. Not built |
-| 5 | `archive_age` misses snapshots and replicas | Argued | A copy that someone makes below or beside the bucket changes no answer that the archiver gets. Keys that are destroyed could be copied in the same way |
+| 5 | `archive_age` misses a bucket's replicas | Fixed | `TestAReplicatedBucketErasesNothingWhateverItsOwnRules`, by [asking the service](../bugs/archives/versioned-bucket.md#replicas) |
+| 5 | It misses snapshots | Argued | A copy that someone makes below or beside the bucket changes no answer that the archiver gets. Keys that are destroyed could be copied in the same way |
 | 5 | A commit can be cut from an archive's proof | Open | `TestNoCommitCanBeCutOutOfAProofFromAnArchive`. Heads would have to attest each group's offsets. Not built |
 | 6 | A lying leader dates an eager bundle a second early | Open | `TestALyingLeaderCannotDateAnEagerBundleEarly`. Followers could refuse a date from before they had the bundle, but a relay that sends to them late would then frame an honest leader. It takes a date that the relay signs, which is a new format. Not built |
 | 6 | Over f slow or lying clocks hold dates back | Argued | Brokers hear the same if those clocks are right and the others fast, where to follow the others would date events late |
@@ -69,7 +70,6 @@ These are open bugs, whatever the table says, and no fix has been tried. The mod
 |---|---|---|
 | 1 | A pod that is rolled back forks the log | A counter in its orchestrator. To roll that back too is a wider fault |
 | 2 | Two bits are damaged alike in every copy | Parity mends any bounded damage |
-| 5 | `archive_age` misses a bucket's replicas | S3 tells of replication, so an archiver could refuse it. The argument stands for snapshots |
 | 7 | A Kafka consumer breaks the order across topics | The gateway could wait for a commit at each change of topic, since a consumer that never commits loses its lane anyway |
 | | An expired reader opens later events | Brokers could give shares of a key only to certificates that are still valid, so a renewal need not hand over a secret |
 

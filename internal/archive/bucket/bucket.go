@@ -20,10 +20,10 @@ var (
 	ErrReplaced = errors.New("another writer has replaced the object")
 	// ErrRefused takes a change of the settings, or of the bucket's permissions.
 	ErrRefused = errors.New("the bucket refuses the request")
-	// ErrKeepsVersions takes a lifecycle rule that removes old versions.
+	// ErrKeepsVersions takes a lifecycle rule that removes old versions, and no replica.
 	ErrKeepsVersions = errors.New("the bucket has versioning")
 	// ErrUntold takes a first head, or a key that may ask.
-	ErrUntold = errors.New("the bucket does not say whether it has versioning, and has no head yet to show that")
+	ErrUntold = errors.New("the bucket does not say whether it has versioning or replicas, and has no head yet to show that")
 	// ErrFull takes more space.
 	ErrFull = errors.New("the bucket is full")
 )
@@ -44,8 +44,8 @@ type Bucket interface {
 	List(ctx context.Context, folder string, visit func(name string) bool) error
 	// Folders returns the names of the folders at the top, in any order.
 	Folders(ctx context.Context) ([]string, error)
-	// CheckErases fails with ErrKeepsVersions if the bucket may for ever keep what is deleted from a folder. The witness is an object
-	// in it that is written often, whose version speaks for a bucket that will not show its settings. Without either, it gives ErrUntold.
+	// CheckErases fails with ErrKeepsVersions if the bucket or a replica may for ever keep what is deleted from a folder. The witness is an object
+	// in it that is written often, which speaks for a bucket that will not show its settings. Without either, it gives ErrUntold.
 	// It returns the days for which the bucket's rules keep that.
 	CheckErases(ctx context.Context, folder, witness string) (days int, _ error)
 	// Sync makes durable the objects that no Put has: those of a writer that was killed, or of a folder that was moved.

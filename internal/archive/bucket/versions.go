@@ -3,13 +3,16 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/lifecycle"
+	"github.com/minio/minio-go/v7/pkg/replication"
 )
 
 func (b *s3) CheckErases(ctx context.Context, folder, witness string) (days int, _ error) {
@@ -37,8 +40,34 @@ func (b *s3) CheckErases(ctx context.Context, folder, witness string) (days int,
 		return 0, fmt.Errorf("%w, and will not show this key its lifecycle rules, which takes s3:GetLifecycleConfiguration", ErrKeepsVersions)
 	case err == nil && days == 0:
 		return 0, fmt.Errorf("%w, and no lifecycle rule removes all noncurrent versions under %s", ErrKeepsVersions, prefix)
+	case err != nil:
+		return 0, err
+	}
+	// Only a versioned bucket can be replicated, and its lifecycle rules remove nothing from a replica.
+	replicated, err := b.isReplicated(ctx, prefix, path.Join(folder, witness))
+	if replicated {
+		return 0, fmt.Errorf("%w, and replicates objects under %s to another, which its lifecycle rules do not reach", ErrKeepsVersions, prefix)
 	}
 	return days, err
+}
+
+// isReplicated reports whether any object under a prefix may be copied to another bucket.
+func (b *s3) isReplicated(ctx context.Context, prefix, witness string) (replicated bool, err error) {
+	err = b.retry(ctx, witness, func(ctx context.Context, _ string, _ *watchdog) error {
+		config, err := b.client.GetBucketReplication(ctx, b.bucket)
+		replicated = slices.ContainsFunc(config.Rules, func(r replication.Rule) bool {
+			return r.Status == replication.Enabled && (strings.HasPrefix(prefix, r.Prefix()) || strings.HasPrefix(r.Prefix(), prefix))
+		})
+		if errors.As(err, new(xml.UnmarshalError)) { // a service that knows of no replication may list the bucket instead
+			return nil
+		}
+		return err
+	})
+	if !isUntold(err) {
+		return replicated, err
+	}
+	info, err := b.askWitness(ctx, witness)
+	return info.ReplicationStatus != "", err
 }
 
 // isVersioned also holds if versioning is suspended, since the versions from before that stay.
@@ -51,20 +80,26 @@ func (b *s3) isVersioned(ctx context.Context, witness string) (versioned bool, e
 	if !isUntold(err) {
 		return versioned, err
 	}
+	info, err := b.askWitness(ctx, witness)
+	return info.VersionID != "", err // which is "null" while versioning is suspended
+}
+
+// askWitness returns what the service says of an object, or ErrUntold if there is none.
+func (b *s3) askWitness(ctx context.Context, witness string) (info minio.ObjectInfo, err error) {
 	var firstByte minio.GetObjectOptions
 	firstByte.Set("Range", "bytes=0-0")
 	err = b.retry(ctx, witness, func(ctx context.Context, key string, _ *watchdog) error {
-		body, info, _, err := b.client.GetObject(ctx, b.bucket, key, firstByte)
+		body, told, _, err := b.client.GetObject(ctx, b.bucket, key, firstByte)
 		if err != nil {
 			return err
 		}
-		versioned = info.VersionID != "" // which is "null" while versioning is suspended
+		info = told
 		return body.Close()
 	})
 	if errors.Is(err, ErrNotFound) {
-		return false, ErrUntold
+		return info, ErrUntold
 	}
-	return versioned, err
+	return info, err
 }
 
 // isUntold reports whether a service will not show a setting to this key, or has no such setting.

@@ -49,6 +49,8 @@ func TestAVersionedBucketErasesOnlyByARuleForAllOfAFoldersOldVersions(t *testing
 				answer("<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>", c.versioning)
 			case q.Has("lifecycle"):
 				answer("<LifecycleConfiguration><Rule>%s</Rule></LifecycleConfiguration>", c.rule)
+			case q.Has("replication"):
+				answer("<ReplicationConfiguration>%s</ReplicationConfiguration>", "")
 			case r.URL.Path == "/bank/log/payments/head":
 				w.Header().Set("X-Amz-Version-Id", c.version)
 			}
@@ -74,5 +76,45 @@ func TestABucketThatHidesItsVersioningAndHasNoWitnessDoesNotPass(t *testing.T) {
 	})
 	if _, err := b.CheckErases(t.Context(), "payments", "head"); !errors.Is(err, bucket.ErrUntold) {
 		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestAReplicatedBucketErasesNothingWhateverItsOwnRules(t *testing.T) {
+	rule := func(status, prefix string) string {
+		return fmt.Sprintf("<ReplicationConfiguration><Rule><Status>%s</Status><Filter><Prefix>%s</Prefix></Filter></Rule></ReplicationConfiguration>", status, prefix)
+	}
+	const denied = "<Error><Code>AccessDenied</Code></Error>"
+	for name, c := range map[string]struct {
+		status       int
+		answer, head string
+		want         error
+	}{
+		"no replica":               {http.StatusNotFound, "<Error><Code>ReplicationConfigurationNotFoundError</Code></Error>", "", nil},
+		"one of all":               {http.StatusOK, rule("Enabled", ""), "", bucket.ErrKeepsVersions},
+		"one of a part":            {http.StatusOK, rule("Enabled", "log/payments/index"), "", bucket.ErrKeepsVersions},
+		"one of another folder":    {http.StatusOK, rule("Enabled", "log/fees/"), "", nil},
+		"one that is off":          {http.StatusOK, rule("Disabled", ""), "", nil},
+		"hidden, and not copied":   {http.StatusForbidden, denied, "", nil},
+		"hidden, and being copied": {http.StatusForbidden, denied, "PENDING", bucket.ErrKeepsVersions},
+		"not implemented":          {http.StatusNotImplemented, "<Error><Code>NotImplemented</Code></Error>", "", nil},
+		"taken for a listing":      {http.StatusOK, "<ListBucketResult></ListBucketResult>", "", nil},
+	} {
+		b, _ := mock(t, func(_ int32, w http.ResponseWriter, r *http.Request) {
+			switch q := r.URL.Query(); {
+			case q.Has("versioning"):
+				_, _ = fmt.Fprint(w, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+			case q.Has("lifecycle"):
+				_, _ = fmt.Fprint(w, "<LifecycleConfiguration><Rule><Status>Enabled</Status>",
+					"<NoncurrentVersionExpiration><NoncurrentDays>7</NoncurrentDays></NoncurrentVersionExpiration></Rule></LifecycleConfiguration>")
+			case q.Has("replication"):
+				w.WriteHeader(c.status)
+				_, _ = fmt.Fprint(w, c.answer)
+			default:
+				w.Header().Set("X-Amz-Replication-Status", c.head)
+			}
+		})
+		if _, err := b.CheckErases(t.Context(), "payments", "head"); !errors.Is(err, c.want) {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

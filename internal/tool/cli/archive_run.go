@@ -93,7 +93,7 @@ It logs each failure, and tries again. The certificate needs the role archiver o
 func addKeepOldVersions(cmd *cobra.Command, keep *bool) {
 	// It lets a bucket keep what archive_age deletes (gain not measured). It is off, since members who vote for an age may have
 	// to erase. Turn it on if you remove old versions otherwise, or must keep them. See journal/bugs/archives/versioned-bucket.md.
-	cmd.Flags().BoolVar(keep, "keep-old-versions", false, "accept a versioned bucket in which archive_age erases nothing")
+	cmd.Flags().BoolVar(keep, "keep-old-versions", false, "accept a versioned or replicated bucket in which archive_age erases nothing")
 }
 
 func (f *archiveRunFlags) archiver(conn *blocking.Conn) (*archive.Archiver, error) {

@@ -50,7 +50,7 @@ func (f *archiveCheck) examine(ctx context.Context, conn *blocking.Conn) ([]chec
 	if errors.Is(err, bucket.ErrKeepsVersions) {
 		return []checkup{c.passes(false, "until then, an archiver refuses it")}, nil
 	} else if errors.Is(err, bucket.ErrUntold) {
-		return []checkup{c.passes(false, "give the key s3:GetBucketVersioning, or ask again once the archiver has run")}, nil
+		return []checkup{c.passes(false, "give the key s3:GetBucketVersioning and s3:GetReplicationConfiguration, or ask again once the archiver has run")}, nil
 	}
 	return []checkup{c.passes(err == nil, "see that a quorum and the bucket answer")}, nil
 }
