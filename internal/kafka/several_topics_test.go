@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/kafka"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -351,5 +353,51 @@ func TestNoPatternMatchesATopicOfOtherMembers(t *testing.T) {
 			t.Errorf("%d topics are listed", len(listed))
 		}
 		wantCode(t, w.subscribe(group, 0, nil, new(bothTopics)).ErrorCode, nil)
+	})
+}
+
+// pollBoth returns the values in one answer for all lanes of both topics, in the order in which Java's client gives them to its program.
+func (c *joint) pollBoth(q *kmsg.FetchRequest) (values []string) {
+	for _, one := range ask[*kmsg.FetchResponse](c.wire, q).Topics {
+		asked := q.Topics[slices.IndexFunc(q.Topics, func(t kmsg.FetchRequestTopic) bool { return t.Topic == one.Topic })]
+		for _, a := range one.Partitions {
+			at := &asked.Partitions[a.Partition].FetchOffset
+			fetched, _ := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: *at}, &a, kgo.DefaultDecompressor(), nil)
+			for _, record := range fetched.Records {
+				values, *at = append(values, string(record.Value)), *at+1
+			}
+		}
+	}
+	return values
+}
+
+func fetchOfBoth(lanes int) *kmsg.FetchRequest {
+	q := fetchRequest(make([]int64, lanes)...)
+	q.Topics = append(q.Topics, kmsg.FetchRequestTopic{Topic: secondTopic, Partitions: slices.Clone(q.Topics[0].Partitions)})
+	return q
+}
+
+func TestAKafkaConsumerGetsALanesTopicsInTheOrderOfTheirBlocks(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := patientPair(t, 1)
+		sent := []string{"order 1", "cancel 1", "order 2", "cancel 2"}
+		for i, value := range sent {
+			p := must(r.client.OpenProducer(t.Context(), ""))(t)
+			must(p.Send(t.Context(), nil, tallylog.Event{Topic: []string{topic, secondTopic}[i%2], Value: []byte(value)}))(t)
+			must(0, p.Close(t.Context()))(t)
+		}
+		c, q := r.joinBoth("c"), fetchOfBoth(1)
+		var got []string
+		eventually(t, "it has them all", func() bool {
+			got = append(got, c.pollBoth(q)...)
+			for _, one := range q.Topics {
+				wantCode(t, c.commitOf(one.Topic, 0, one.Partitions[0].FetchOffset), nil)
+			}
+			return len(got) >= len(sent)
+		})
+		if !slices.Equal(got, sent) {
+			t.Errorf("it got %q", got)
+		}
 	})
 }
