@@ -66,7 +66,7 @@ func (c fetching) gather(lanes []wanted) (stocks []stock, failure, hurried bool)
 			s.claim.Send(c.number, allowSkips, 0)
 		}
 	}
-	return stocks, failure, hurried
+	return c.inOrder(lanes, stocks), failure, hurried
 }
 
 // suffice reports whether some stocks have as many bytes as a fetch waits for, or as much as waiting could give it.
