@@ -113,9 +113,9 @@ It ran `18ac5287`, and `0b27131f` in turn where a row says so. Hosts were more c
 | `brief-day.toml` | It passes, and is usual in 10 s | **It passed,** at just 10 s | |
 | `power.toml`, twice | The same | **Missed:** 13.9 and 15.0 s. The outages lasted 6.5 and 6.4 s | 19.8 s, between the two |
 | `worst.toml` | It passes, and is level in 20 s after each upset | Level 17, 9 and 18 s after the rush, the freeze and the kill, with all 64 million delivered. **It failed** on the check of hostile workers, since 349 lanes were late after the rush. They had held none of those | |
-| `ramp-liars.toml` | Delivery stays above 90% of its peak, and the group within 3 s | **Missed.** It averaged 790,000/s over 17 s, but single seconds had 500,000 to 1,120,000. The backlog reached 1.45 million, which is about 2 s. It failed the same check | |
+| `ramp-liars.toml` | Delivery stays above 90% of its peak, and the group within 3 s | **Missed.** It averaged 780,000/s over 17 s, but single seconds had 500,000 to 1,120,000. The backlog reached 1.45 million, which is about 2 s. It failed the same check | |
 | The highest rate with no liar | 1,000,000/s | **Missed narrowly.** 800,000 held, and it averaged 966,000 over nine seconds | |
-| The same beside two liars | 800,000/s | **Missed narrowly,** at 790,000 | |
+| The same beside two liars | 800,000/s | **Missed narrowly,** at 780,000 | |
 | p50 and p99 at 400,000/s | Twice the limit, which was 23 / 36 | 45 / 77, so 2.0 and **2.1** times | |
 | The middle second's p99 beside two liars | Twice the limit, which was 44 | **About 155, or 3.5 times,** with 110 cores stolen | About 135, with 94 stolen |
 | The first second's p99 | Twice the usual | **1.4 to 3 times,** at 110 to 315 | 594 and 276 |
@@ -163,7 +163,7 @@ The mean event had waited 5.1 ms in its producer, and 1.9 at its relay. The limi
 
 - **Five sixths of each copy still crosses between a member's stores,** and counts at both ends. That is a third of a store's bytes with no liar. Without it the roofline would be half as high again, but stores would have to hold lanes and not streams, which needs another format.
 - **Loads are uneven.** At the wall the busiest store sent its workers twice what the mean one did. Evening them out by moving workers made recovery slower.
-- **An outage's arithmetic.** To be level 10 s after an outage of 6.5 s, with a second to start, delivery must average 690,000/s beside liars. It averaged 650,000 and 720,000 once it had started, and the last lanes then took another 2 to 4 s.
+- **An outage's arithmetic.** To be level 10 s after an outage of 6.5 s, with a second to start, delivery must average 690,000/s beside liars. It averaged 640,000 and 720,000 once it had started, and the last lanes then took another 2 to 4 s.
 - **The wait for a block** is 12 of the typical event's 45 ms, and [quicker reports cost more frames than they save](reports-in-time.md).
 - **Beside two liars a worker needs three of five members,** so a slow store at each of three sets the tail. The mean wait for the third copy was 17 ms there, against 5.
 - No packets were saved. The shorter beat added some.
